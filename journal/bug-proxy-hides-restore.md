@@ -6,12 +6,14 @@
 
 **Cause:** A running node compared etcd's log offset only on a new connection. `etcd grpc-proxy` keeps its connections open.
 
-**Fix:** The node also compares it whenever it evaluates the rest of its guard: after a member TTL without replies, and after a large
-step of the revision.
+**Fix:** The node compares it after each reply. It omits that under `pinrank host`, whose endpoints are its own members, and with the embedded catalog.
 
-**Test:** `a_paused_node_refuses_a_restored_snapshot_behind_a_proxy`.
+**Test:** `a_paused_node_refuses_a_restored_snapshot_behind_a_proxy`, `a_restore_within_the_member_ttl_is_detected_behind_a_proxy`.
 
-**Cost:** Up to two status calls for each catalog call that ends such a silence.
+**Cost:** On an etcd that `pinrank host` does not run, one status call for each read and write. With several endpoints it runs beside
+the second member's confirmation; with one it is another round trip. Median search times in ms on loopback, without and with the call,
+in three pairs of runs on a busy machine: 6.6 to 8.9 and 7.2 to 9.6 with one endpoint, 7.8 to 10.7 and 8.5 to 10.4 with three.
 
-**What remains:** If the snapshot, the lost write and the restore all fit in a pause below the member TTL, the node sees no sign of them.
-Only a status call for every reply would. `a_restore_within_the_member_ttl_is_detected_behind_a_proxy` is an expected failure.
+**Wrong guesses:** A comparison only after a member TTL without replies missed a restore within a shorter pause. The Raft term in each
+reply cannot replace the call, because a restored cluster can have the original's term. Nor can a node recognize every proxy, because
+members may advertise the proxy's address.

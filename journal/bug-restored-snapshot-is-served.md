@@ -23,5 +23,8 @@ Take two runs in which node B stops and the files are copied. In the first, node
 returns. In the second, A commits a delete and dies, and the copy is put back. B's disk and the catalog are equal byte for byte in both
 runs, and A is silent, so B must act alike; and it must start in the first, which is a restart with one dead machine. Nothing else can
 inform it: there may be no store, other workers may be down too, and a new client has seen nothing.
-`a_node_that_was_down_since_before_a_backup_does_not_serve_it` stays an expected failure. For the same reason, a snapshot cannot wait
-for a node that joined after it.
+`a_node_that_was_down_since_before_a_backup_does_not_serve_it` stays an expected failure. Likewise, a snapshot does not list a
+node that joined after it. If only that node saw the later writes and it is down, the listed nodes see exactly what they would see
+after a move by a current snapshot. Refusing every snapshot would only ask the operator, who has no more evidence, to accept each one.
+Storing the evidence of each write on every node before its acknowledgment would tell the runs apart, but would stop all writes
+whenever one node is down. A majority would not do either: a majority of the nodes may be lost while the store has every file.

@@ -35,6 +35,11 @@ pub(crate) trait Backend: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Lists the client URLs that each voter advertises. Only etcd has voters.
+    async fn list_voter_urls(&self) -> CallResult<Vec<Vec<String>>> {
+        Ok(Vec::new())
+    }
+
     /// Returns `None` for an endpoint without a Raft log.
     async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
         Ok(None)

@@ -7,18 +7,28 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pinrank_core::Error;
+use pinrank_core::{Error, Result};
 use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{sleep, timeout};
 
 use super::failover::{Endpoint, EndpointPool};
-use super::{PROBE_KEY, create_probe_query, is_data_write};
+use super::{ATTEMPT_TIMEOUT, PROBE_KEY, create_probe_query, is_data_write};
 use crate::backend::{CallError, CallResult, Request, Response};
 use crate::{KeyRange, KeyValue, Operation, RangeQuery, RangeResult, Revision, Transaction};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Below the connect timeout, so that an unreachable host counts as unresponsive.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The strongest answer of the other members, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Unanswered,
+    Compacted,
+    Contradicted,
+    Confirmed,
+}
 
 /// Appends reads whose confirmation shows that another member has evaluated the compares alike. A
 /// transaction that has no room for them stays unchanged.
@@ -44,8 +54,8 @@ pub(super) fn add_outcome_reads(transaction: &mut Transaction) {
 }
 
 impl EndpointPool {
-    /// Fails if another endpoint contradicts the `response` of endpoint `index`, and none confirms
-    /// it. A node that reaches only one member keeps working.
+    /// Fails unless another endpoint confirms the `response` of endpoint `index`, or none answers and
+    /// a quorum may be running without them.
     pub(super) async fn confirm_response(
         &self,
         index: usize,
@@ -55,46 +65,136 @@ impl EndpointPool {
         let (queries, results): (Vec<_>, Vec<_>) =
             list_reads(request, response).into_iter().unzip();
         let Some(first_query) = queries.first() else { return Ok(()) };
+        let mut outcome = self.compare_results(index, &queries, &results, false).await;
+        if outcome == Outcome::Unanswered {
+            outcome = self.require_answer(index, &queries, &results).await?;
+        }
+        let revision = first_query.revision.unwrap_or_default();
+        match outcome {
+            Outcome::Contradicted => Err(CallError::Damaged(Error::unavailable(format!(
+                "another member contradicts its reply for {:?} at revision {revision}; the \
+                 database of one of them is damaged",
+                first_query.range.start,
+            )))),
+            // A write cannot be repeated, and any erasure would make some outcomes unknown.
+            Outcome::Compacted if request.is_read() => Err(CallError::NotApplied(format!(
+                "revision {revision} was compacted before another member confirmed the reply"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails while this node reaches no second member. Nothing is sent then, so its leases expire
+    /// and other nodes take over its duties.
+    pub(super) async fn check_not_isolated(&self, index: usize) -> CallResult<()> {
+        if !self.is_isolated.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let outcome = Box::pin(self.require_answer(index, &[create_probe_query()], &[])).await;
+        outcome.map(drop).map_err(|error| CallError::NotApplied(Error::from(error).message))
+    }
+
+    /// Waits for another endpoint if every quorum of endpoint `index` includes one. Any failure is
+    /// `Unknown`.
+    async fn require_answer(
+        &self,
+        index: usize,
+        queries: &[RangeQuery],
+        results: &[&RangeResult],
+    ) -> CallResult<Outcome> {
+        let is_required = self.has_second_quorum_member(index).await.map_err(|error| {
+            CallError::Unknown(format!("cannot list etcd's members: {}", error.message))
+        })?;
+        let outcome = match is_required {
+            true => self.compare_results(index, queries, results, true).await,
+            false => Outcome::Unanswered,
+        };
+        let is_isolated = is_required && outcome == Outcome::Unanswered;
+        let was_isolated = self.is_isolated.swap(is_isolated, Ordering::Relaxed);
+        if !is_isolated {
+            return Ok(outcome);
+        }
+        let cause = "no second etcd member answers, so its replies cannot be confirmed";
+        if !was_isolated {
+            tracing::warn!(endpoint = self.endpoints[index].address, "{cause}");
+        }
+        Err(CallError::Unknown(cause.into()))
+    }
+
+    /// Returns whether endpoint `index` and the voters that are no endpoints are too few for a quorum.
+    async fn has_second_quorum_member(&self, index: usize) -> Result<bool> {
+        let Endpoint { address, backend, .. } = &self.endpoints[index];
+        let voters = timeout(ATTEMPT_TIMEOUT, backend.list_voter_urls()).await;
+        let voters = voters.map_err(Error::unavailable)??;
+        let is_other_endpoint = |url: &String| {
+            let authority = url.split('/').nth(2);
+            let mut others = self.endpoints.iter().filter(|other| other.address != *address);
+            others.any(|other| authority == Some(&other.address))
+        };
+        let remaining_voters = voters.iter().filter(|urls| !urls.iter().any(is_other_endpoint));
+        Ok(remaining_voters.count().max(1) <= voters.len() / 2)
+    }
+
+    /// Compares the `results` of endpoint `index` with another endpoint's. With `is_required`, it also
+    /// waits for endpoints that are unresponsive or fail.
+    async fn compare_results(
+        &self,
+        index: usize,
+        queries: &[RangeQuery],
+        results: &[&RangeResult],
+        is_required: bool,
+    ) -> Outcome {
         let first_index = self.confirming_index.load(Ordering::Relaxed);
         let candidates = (first_index..self.endpoints.len()).chain(0..first_index);
         let candidates = Vec::from_iter(candidates.filter(|&other_index| {
-            other_index != index
-                && !self.endpoints[other_index].is_unresponsive.load(Ordering::Relaxed)
+            let is_unresponsive = &self.endpoints[other_index].is_unresponsive;
+            other_index != index && (is_required || !is_unresponsive.load(Ordering::Relaxed))
         }));
-        let (queries, results) = (&queries, &results);
-        // The error is whether the endpoint contradicts the response.
-        let compare_results = |other_index: usize| async move {
-            match self.endpoints[other_index].read_history(queries).await {
-                Ok(other_results) => {
-                    let mut pairs = std::iter::zip(results, &other_results);
-                    let is_equal = pairs.all(|(result, other)| has_same_records(result, other));
-                    if is_equal { Ok(other_index) } else { Err(true) }
-                }
-                Err(error) => Err(error == CallError::FutureRevision),
-            }
+        let compare_with = |other_index: usize| async move {
+            let endpoint = &self.endpoints[other_index];
+            let reply = match is_required {
+                true => endpoint.wait_for_history(queries).await,
+                false => endpoint.read_history(queries).await,
+            };
+            let other_results = reply.map_err(|error| match error {
+                CallError::FutureRevision => Outcome::Contradicted,
+                CallError::Compacted => Outcome::Compacted,
+                _ => Outcome::Unanswered,
+            })?;
+            let mut pairs = std::iter::zip(results, &other_results);
+            let is_equal = pairs.all(|(result, other)| has_same_records(result, other));
+            if is_equal { Ok(other_index) } else { Err(Outcome::Contradicted) }
         };
-        let mut is_contradicted = false;
-        let classify_failure = |_, is_contradiction, _| {
-            is_contradicted |= is_contradiction;
-            let error = Error::unavailable(format!(
-                "another member contradicts its reply for {:?} at revision {}; the database of one \
-                 of them is damaged",
-                first_query.range.start,
-                first_query.revision.unwrap_or_default()
-            ));
-            (Recovery::TryNext, error)
+        let mut outcome = Outcome::Unanswered;
+        let classify_failure = |_, failure, _| {
+            outcome = outcome.max(failure);
+            (Recovery::TryNext, Error::unavailable("the reply is not confirmed"))
         };
         let delay = HEDGE_DELAY.max(self.get_min_hedge_delay());
-        match hedge(candidates, |_, _| sleep(delay), compare_results, classify_failure).await {
-            Ok(other_index) => self.confirming_index.store(other_index, Ordering::Relaxed),
-            Err(error) if is_contradicted => return Err(CallError::Damaged(error)),
-            Err(_) => {}
-        }
-        Ok(())
+        let result = hedge(candidates, |_, _| sleep(delay), compare_with, classify_failure).await;
+        let Ok(other_index) = result else { return outcome };
+        self.confirming_index.store(other_index, Ordering::Relaxed);
+        Outcome::Confirmed
     }
 }
 
 impl Endpoint {
+    /// Like [`Self::read_history`], but retries until the attempt timeout.
+    async fn wait_for_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+        let attempts = async {
+            loop {
+                match self.backend.read_history(queries).await {
+                    Err(CallError::NotApplied(_) | CallError::Unknown(_)) => {
+                        sleep(RETRY_DELAY).await
+                    }
+                    result => return result,
+                }
+            }
+        };
+        let result = timeout(ATTEMPT_TIMEOUT, attempts).await;
+        result.map_err(|error| CallError::Unknown(error.to_string()))?
+    }
+
     /// After a timeout, the endpoint is unresponsive until it answers or refuses a probe in time.
     async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
         if let Ok(result) = timeout(CONFIRMATION_TIMEOUT, self.backend.read_history(queries)).await

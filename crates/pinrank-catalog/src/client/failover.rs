@@ -111,6 +111,8 @@ pub(super) struct EndpointPool {
     preferred_index: AtomicUsize,
     /// The endpoint that confirmations try first.
     pub(super) confirming_index: AtomicUsize,
+    /// Whether the last wait for a second member ended without an answer.
+    pub(super) is_isolated: AtomicBool,
     /// The duration of the successful attempts of reads.
     read_latency: Mutex<LatencyEstimate>,
     /// Whether the last read was answered through the log.
@@ -126,6 +128,7 @@ impl EndpointPool {
             endpoints,
             preferred_index: AtomicUsize::new(preferred_index),
             confirming_index: AtomicUsize::new(preferred_index),
+            is_isolated: AtomicBool::new(false),
             read_latency: Mutex::new(LatencyEstimate::with_mean(Duration::ZERO)),
             are_reads_blocked: AtomicBool::new(false),
             random: Mutex::new(random),
@@ -168,11 +171,22 @@ impl EndpointPool {
                 sleep_until(start_time).await;
             }
             let endpoint = &self.endpoints[index];
+            self.check_not_isolated(index).await?;
             let response =
                 catalog.call_with_guard(endpoint, request, policy.attempt_timeout).await?;
-            if endpoint_count > 1 {
-                Box::pin(self.confirm_response(index, request, &response)).await?;
-            }
+            let check_restore = async {
+                if catalog.shared.may_use_proxy && response.get_revision().is_some() {
+                    Box::pin(catalog.check_not_restored(endpoint, policy.attempt_timeout)).await?;
+                }
+                Ok(())
+            };
+            let confirm_response = async {
+                if endpoint_count > 1 {
+                    Box::pin(self.confirm_response(index, request, &response)).await?;
+                }
+                CallResult::Ok(())
+            };
+            tokio::try_join!(check_restore, confirm_response)?;
             if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
             }

@@ -50,11 +50,8 @@ impl Catalog {
         }
         let response = endpoint.call(request, limit).await?;
         // The call itself may have opened the connection.
-        if let Some(revision) = response.get_revision() {
+        if response.get_revision().is_some() {
             self.verify_connection(endpoint, limit).await?;
-            if self.is_guard_expired() || self.is_large_revision_step(revision) {
-                Box::pin(self.check_not_restored(endpoint, limit)).await?;
-            }
         }
         Ok(response)
     }

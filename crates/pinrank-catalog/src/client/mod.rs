@@ -50,7 +50,7 @@ const PROBE_KEY: &str = "cluster/probe";
 /// Every read is linearizable. Calls that are safe to repeat are hedged across the endpoints and
 /// retried for 5 s before they fail with `UNAVAILABLE`. Once a reply shows that the catalog was
 /// rolled back, every call fails. Every value is stored with a checksum, and a read is
-/// `DATA_CORRUPTED` if no endpoint has its values intact. A second endpoint, if one answers,
+/// `DATA_CORRUPTED` if no endpoint has its values intact. A second endpoint, if there is one,
 /// confirms which keys a reply has and lacks.
 #[derive(Clone)]
 pub struct Catalog {
@@ -60,6 +60,8 @@ pub struct Catalog {
 struct Shared {
     pool: EndpointPool,
     member_ttl: Duration,
+    /// Whether a connection can outlive its etcd member, so that any reply may follow a restore.
+    may_use_proxy: bool,
     highest_revision: AtomicI64,
     /// Set when the catalog turns out to be replaced or rolled back.
     mismatch: SetOnce<Error>,
@@ -75,7 +77,12 @@ impl Catalog {
     pub async fn connect(config: CatalogConfig) -> Result<Self> {
         let endpoints = std::iter::zip(&config.endpoints, EtcdBackend::create_all(&config)?)
             .map(|(address, backend)| Endpoint::new(address, Arc::new(backend)));
-        let catalog = Self::new(endpoints.collect(), config.member_ttl, rand::random());
+        let catalog = Self::from_endpoints(
+            endpoints.collect(),
+            config.member_ttl,
+            config.may_use_proxy,
+            rand::random(),
+        );
         catalog.call(&Request::Read(create_probe_query()), Policy::CONNECT).await?;
         Ok(catalog)
     }
@@ -110,9 +117,19 @@ impl Catalog {
     }
 
     fn new(endpoints: Vec<Endpoint>, member_ttl: Duration, seed: u64) -> Self {
+        Self::from_endpoints(endpoints, member_ttl, true, seed)
+    }
+
+    fn from_endpoints(
+        endpoints: Vec<Endpoint>,
+        member_ttl: Duration,
+        may_use_proxy: bool,
+        seed: u64,
+    ) -> Self {
         let shared = Arc::new_cyclic(|owner| Shared {
             pool: EndpointPool::new(owner.clone(), endpoints, StdRng::seed_from_u64(seed)),
             member_ttl,
+            may_use_proxy,
             highest_revision: AtomicI64::new(0),
             mismatch: SetOnce::new(),
             guard: Mutex::default(),

@@ -273,11 +273,47 @@ async fn lost_key_is_not_reported_as_absent_while_one_intact_member_answers() {
     check_lost_key_during_partition(1).await;
 }
 
-/// A known issue: a node that reaches only one member trusts it.
+/// A known issue: a node trusts the only member that it reaches if, as here, the other endpoints are
+/// not the addresses that etcd's voters advertise.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the key was reported as absent")]
 async fn lost_key_is_not_reported_as_absent_while_no_intact_member_answers() {
     check_lost_key_during_partition(2).await;
+}
+
+/// Writes `key` on each member, but the one that serves `client`'s watches gets `damaged_key`.
+async fn put_with_damage(client: &Catalog, key: &str, damaged_key: &str, value: u32) {
+    let pool = &client.shared.pool;
+    for (index, endpoint) in pool.endpoints.iter().enumerate() {
+        let key = if index == pool.get_preferred_index() { damaged_key } else { key };
+        let member = Catalog::from_backend(endpoint.backend.clone(), 0);
+        member.put(key, encode_value(&value)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mirror_recovers_an_event_that_its_watch_missed_while_catching_up() {
+    // etcd reads events from its database for a new watch, and for one with a backlog.
+    for (backlog_length, name) in [(0, "new"), (0, "old"), (128, "new"), (128, "old")] {
+        let endpoints = (0..3).map(|_| Endpoint::new("test", Arc::new(LocalBackend::in_memory())));
+        let client = Catalog::new(endpoints.collect(), CatalogConfig::DEFAULT_MEMBER_TTL, 0);
+        put_with_damage(&client, "key/old", "key/old", 0).await;
+        let mirror = crate::Mirror::<u32>::start(client.clone(), "key/").await.unwrap();
+        if backlog_length > 0 {
+            sleep(Duration::from_secs(60)).await;
+        }
+        put_with_damage(&client, &format!("key/{name}"), "jey", 1).await;
+        for value in 0..backlog_length.max(1) {
+            put_with_damage(&client, "key/later", "key/later", value).await;
+            // As with etcd, each revision is one update.
+            sleep(Duration::from_millis(1)).await;
+        }
+        let mut states = mirror.subscribe();
+        while mirror.get(name) != Some(1) {
+            let change = tokio::time::timeout(Duration::from_secs(60), states.changed()).await;
+            change.expect("the mirror missed the event").unwrap();
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,9 +1,11 @@
 //! Watches that resume on another endpoint.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::checksum::verify_entry;
@@ -17,6 +19,8 @@ const PROBE_INTERVAL_FRACTION: f64 = 0.467;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait before a watch that failed at once is opened again.
 const REOPEN_DELAY: Duration = Duration::from_millis(200);
+/// etcd queues this many updates for a slow client, and reads later ones from its database.
+const SERVER_QUEUE_LENGTH: u64 = 128;
 
 impl Catalog {
     /// Streams the changes to keys that start with `prefix`, across failovers and outages.
@@ -27,12 +31,25 @@ impl Catalog {
 
     /// Like [`watch`](Self::watch), for a non-empty key range.
     pub fn watch_range(&self, range: KeyRange, from_revision: Revision) -> WatchStream {
+        self.watch_with_replays(range, from_revision).0
+    }
+
+    /// Like [`watch_range`](Self::watch_range). With several endpoints, it also signals whenever one
+    /// may be replaying events from its database, where damage can hide some that the others have.
+    pub(crate) fn watch_with_replays(
+        &self,
+        range: KeyRange,
+        from_revision: Revision,
+    ) -> (WatchStream, Arc<Notify>) {
+        let replays = Arc::new(Notify::new());
         let watcher = Watcher {
             catalog: self.clone(),
             range,
             next_revision: from_revision,
             updates: None,
             open_time: Instant::now(),
+            update_count: 0,
+            replays: replays.clone(),
         };
         let updates = futures::stream::unfold(Some(watcher), |watcher| async move {
             let mut watcher = watcher?;
@@ -40,7 +57,7 @@ impl Catalog {
             let watcher = (update != WatchUpdate::Compacted).then_some(watcher);
             Some((update, watcher))
         });
-        updates.fuse().boxed()
+        (updates.fuse().boxed(), replays)
     }
 
     /// Returns when an endpoint fails a linearizable read, as a paused or partitioned one does. Also
@@ -68,6 +85,8 @@ struct Watcher {
     updates: Option<WatchStream>,
     /// The start of the last attempt to open a stream.
     open_time: Instant,
+    update_count: u64,
+    replays: Arc<Notify>,
 }
 
 impl Watcher {
@@ -86,6 +105,10 @@ impl Watcher {
                     }
                     let Some(last_event) = events.last() else { continue };
                     self.next_revision = last_event.revision() + 1;
+                    self.update_count += 1;
+                    if self.update_count.is_multiple_of(SERVER_QUEUE_LENGTH) {
+                        self.signal_replay();
+                    }
                     return WatchUpdate::Events(events);
                 }
                 Some(WatchUpdate::Compacted) => return WatchUpdate::Compacted,
@@ -97,6 +120,12 @@ impl Watcher {
                     }
                 }
             }
+        }
+    }
+
+    fn signal_replay(&self) {
+        if self.catalog.shared.pool.endpoints.len() > 1 {
+            self.replays.notify_one();
         }
     }
 
@@ -116,6 +145,7 @@ impl Watcher {
         let opening = pool.endpoints[index].backend.watch(&self.range, start_revision);
         let updates = timeout(ATTEMPT_TIMEOUT, opening).await.ok()?.ok()?;
         self.catalog.verify_connection(&pool.endpoints[index], ATTEMPT_TIMEOUT).await.ok()?;
+        self.signal_replay();
         let failure = self.catalog.clone().wait_until_endpoint_unsuitable(index);
         self.updates.insert(updates.take_until(failure).boxed()).next().await
     }

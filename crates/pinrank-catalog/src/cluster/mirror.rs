@@ -1,6 +1,7 @@
 //! A watched local copy of a key prefix.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,13 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use super::{SharedTask, spawn_shared_task};
-use crate::{Catalog, Event, KeyValue, Revision, WatchUpdate};
+use crate::{Catalog, Event, KeyRange, KeyValue, Revision, WatchUpdate};
 
 /// Spreads the listings of the nodes whose watches were all compacted by one failover.
 const MAX_RELOAD_DELAY: Duration = Duration::from_secs(1);
+/// The bounds of the time from the start of a replay to the listing that corrects it.
+const MIN_CORRECTION_DELAY: Duration = Duration::from_secs(1);
+const MAX_CORRECTION_DELAY: Duration = Duration::from_secs(10);
 
 /// One decoded value of a [`Mirror`].
 #[derive(Clone, Debug)]
@@ -47,6 +51,10 @@ impl<T: DeserializeOwned> MirrorState<T> {
             entries.insert(entry.key[prefix.len()..].to_owned(), MirrorEntry::decode(entry)?);
         }
         Ok(Self { revision: listing.revision, entries })
+    }
+
+    fn iter_revisions(&self) -> impl Iterator<Item = (&String, Revision)> {
+        self.entries.iter().map(|(name, entry)| (name, entry.mod_revision))
     }
 }
 
@@ -118,22 +126,31 @@ impl<T: DeserializeOwned + Clone> Replica<T> {
         }
     }
 
+    /// A second member confirms listings but not events, so a listing follows each replay.
     async fn watch_until_compacted(&self) -> Result<()> {
-        let mut updates = self.catalog.watch(&self.prefix, self.state.borrow().revision + 1);
-        while let Some(WatchUpdate::Events(events)) = updates.next().await {
-            self.apply_events(&events)?;
+        let (range, revision) = (KeyRange::prefix(&self.prefix), self.state.borrow().revision);
+        let (mut updates, replays) = self.catalog.watch_with_replays(range, revision + 1);
+        loop {
+            let mut updates = pin!(updates.by_ref().take_until(async {
+                replays.notified().await;
+                self.catalog.sleep_between(MIN_CORRECTION_DELAY, MAX_CORRECTION_DELAY).await;
+            }));
+            while let Some(update) = updates.next().await {
+                let WatchUpdate::Events(events) = update else { return Ok(()) };
+                self.apply_events(&events)?;
+            }
+            // No event is applied meanwhile, so the watch cannot overtake the listing.
+            self.reload_state().await?;
         }
-        Ok(())
     }
 
     async fn reload_state(&self) -> Result<()> {
         let loaded = Arc::new(MirrorState::<T>::load(&self.catalog, &self.prefix).await?);
         self.state.send_if_modified(|state| {
-            if loaded.revision <= state.revision {
+            if loaded.revision < state.revision {
                 return false;
             }
-            let has_changed = loaded.entries.len() != state.entries.len()
-                || loaded.entries.values().any(|entry| entry.mod_revision > state.revision);
+            let has_changed = loaded.iter_revisions().ne(state.iter_revisions());
             *state = loaded;
             has_changed
         });

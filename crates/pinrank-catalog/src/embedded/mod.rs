@@ -83,6 +83,7 @@ impl EmbeddedServer {
             credential,
             tls: None,
             member_ttl: CatalogConfig::DEFAULT_MEMBER_TTL,
+            may_use_proxy: false,
         }
     }
 

@@ -291,6 +291,18 @@ impl Backend for EtcdBackend {
         Ok(names.into_iter().collect())
     }
 
+    async fn list_voter_urls(&self) -> CallResult<Vec<Vec<String>>> {
+        let token = self.get_token().await?;
+        match self.send_unary(wire::MEMBER_LIST_PATH, create_request((), token.clone())).await {
+            Ok(wire::MemberListResponse { members }) => {
+                let voters = members.into_iter().filter(|member| !member.is_learner);
+                Ok(voters.map(|member| member.client_urls).collect())
+            }
+            Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
+            Err(status) => Err(self.convert_failure(status, token)),
+        }
+    }
+
     async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
         let Some(status) = self.check_status().await? else { return Ok(None) };
         Ok(Some(LogPosition { revision: status.header.revision, index: status.commit_index }))
@@ -306,6 +318,16 @@ async fn receive_update(responses: &mut Streaming<wire::WatchResponse>) -> Optio
         if response.canceled {
             tracing::warn!(reason = response.cancel_reason, "the catalog cancelled a watch");
             return None;
+        }
+        let current_revision = response.header.map_or(Revision::MAX, |header| header.revision);
+        let mut entries = response.events.iter().map(|event| &event.entry);
+        if let Some(entry) = entries.find(|entry| entry.mod_revision > current_revision) {
+            tracing::error!(
+                entry.key,
+                entry.mod_revision,
+                "a catalog event has a damaged revision"
+            );
+            return Some(WatchUpdate::Compacted);
         }
         if !response.events.is_empty() {
             let events = response.events.into_iter().map(Into::into);

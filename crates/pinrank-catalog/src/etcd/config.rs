@@ -20,6 +20,9 @@ pub struct CatalogConfig {
     /// How long this node stays a member without reaching the catalog. An idle node calls the
     /// catalog three to four times in this period.
     pub member_ttl: Duration,
+    /// Whether an endpoint may be a gRPC proxy, which hides a restore of etcd behind an open
+    /// connection. A node then reads etcd's status after each reply.
+    pub may_use_proxy: bool,
 }
 
 /// A catalog user. Its `Debug` output omits the password.
@@ -63,7 +66,13 @@ impl CatalogConfig {
                     "catalog URL '{url}' does not have the form etcd://HOST:PORT[,HOST:PORT...]"
                 ))
             })?;
-        Ok(Self { endpoints, credential: None, tls: None, member_ttl: Self::DEFAULT_MEMBER_TTL })
+        Ok(Self {
+            endpoints,
+            credential: None,
+            tls: None,
+            member_ttl: Self::DEFAULT_MEMBER_TTL,
+            may_use_proxy: true,
+        })
     }
 }
 

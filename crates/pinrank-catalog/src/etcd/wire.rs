@@ -14,6 +14,7 @@ pub const LEASE_REVOKE_PATH: &str = "/etcdserverpb.Lease/LeaseRevoke";
 pub const LEASE_KEEP_ALIVE_PATH: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 pub const LEASE_TIME_TO_LIVE_PATH: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 pub const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
+pub const MEMBER_LIST_PATH: &str = "/etcdserverpb.Cluster/MemberList";
 pub const AUTHENTICATE_PATH: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// The metadata key of the authentication token.
@@ -36,6 +37,20 @@ pub struct StatusResponse {
     /// The alarms, and whether the member has no leader.
     #[prost(string, repeated, tag = "8")]
     pub errors: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Member {
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -241,6 +256,9 @@ pub struct Event {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct WatchResponse {
+    /// The embedded server sends none.
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(bool, tag = "4")]
     pub canceled: bool,
     #[prost(int64, tag = "5")]

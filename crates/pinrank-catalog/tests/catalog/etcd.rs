@@ -1,5 +1,9 @@
 //! Failover, authentication and TLS against real etcd processes.
 
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use futures::StreamExt;
 use futures::future::join_all;
 use pinrank_catalog::*;
 use pinrank_core::ErrorCode;
@@ -39,17 +43,16 @@ async fn check_leader_failure(signal: Signal) {
     .await;
 }
 
-/// etcd builds its index of keys when it starts, so a record with a damaged key is then lost.
-#[tokio::test]
-async fn a_member_that_has_lost_records_is_outvoted() {
-    let Some(mut cluster) = EtcdCluster::start(3, "http", &[]) else { return };
+fn find_offsets(bytes: &[u8], text: &str) -> Vec<usize> {
+    (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(text.as_bytes())).collect()
+}
+
+/// Returns three members, of which the first has lost `key/bar` and the newest `key/head`. etcd builds
+/// its index of keys when it starts, so a record with a damaged key is then lost.
+async fn start_cluster_with_lost_records() -> Option<EtcdCluster> {
+    let mut cluster = EtcdCluster::start(3, "http", &[])?;
     let catalog = cluster.connect_client().await;
     let path = cluster.directory.path().join("m0.etcd/member/snap/db");
-    let find_offsets = |bytes: &[u8], text: &str| {
-        Vec::from_iter(
-            (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(text.as_bytes())),
-        )
-    };
     // A later transaction in the file shows that the earlier ones are complete.
     for (key, value) in
         [("key/head", "stale"), ("key/head", "lost-1"), ("key/bar", "lost-2"), ("end", "later")]
@@ -71,7 +74,12 @@ async fn a_member_that_has_lost_records_is_outvoted() {
     let config = CatalogConfig { endpoints, ..cluster.config.clone() };
     let damaged_member = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
     assert_eq!(damaged_member.get("key/bar").await, Ok(None));
+    Some(cluster)
+}
 
+#[tokio::test]
+async fn a_member_that_has_lost_records_is_outvoted() {
+    let Some(cluster) = start_cluster_with_lost_records().await else { return };
     // Some of these clients prefer each member.
     for _ in 0..16 {
         let head = cluster.connect_client().await.get("key/head").await.unwrap();
@@ -79,6 +87,50 @@ async fn a_member_that_has_lost_records_is_outvoted() {
         assert!(cluster.connect_client().await.get("key/bar").await.unwrap().is_some());
         assert_eq!(cluster.connect_client().await.list("key/").await.unwrap().entries.len(), 2);
     }
+}
+
+#[tokio::test]
+async fn a_client_that_reaches_only_one_listed_voter_neither_trusts_it_nor_renews_leases() {
+    let Some(mut cluster) = start_cluster_with_lost_records().await else { return };
+    let catalog = cluster.connect_client().await;
+    let lease = retry_until_ok(async || catalog.grant_lease(Duration::from_secs(600)).await).await;
+    for index in [1, 2] {
+        cluster.move_client_port(index, "127.0.0.1:0").await;
+    }
+    // A client whose other endpoints are outdated keeps working.
+    let mut config = cluster.config.clone();
+    config.endpoints[1..].fill("127.0.0.1:0".into());
+    let observer = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
+    retry_until_ok(async || observer.get("end").await).await.unwrap();
+
+    let error = catalog.get("key/bar").await.expect_err("the key was reported as absent");
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    let (renewal, write) = tokio::join!(catalog.renew_lease(lease), catalog.put("new", ""));
+    assert_eq!([renewal.unwrap_err().code, write.unwrap_err().code], [ErrorCode::Unavailable; 2]);
+
+    cluster.move_client_port(1, &cluster.config.endpoints[1].clone()).await;
+    retry_until_ok(async || catalog.renew_lease(lease).await).await;
+    assert_eq!(retry_until_ok(async || catalog.get("new").await).await, None);
+}
+
+/// A watch that accepted such an event would skip every later one up to that revision.
+#[tokio::test]
+async fn an_event_with_a_future_revision_ends_the_watch() {
+    let Some(cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    let catalog = cluster.connect_client().await;
+    let path = cluster.directory.path().join("m0.etcd/member/snap/db");
+    for key in ["first-key", "second-key"] {
+        catalog.put(key, "").await.unwrap();
+        retry_until_ok(async || find_offsets(&std::fs::read(&path).unwrap(), key).pop().ok_or(()))
+            .await;
+    }
+    // In a record, the key precedes the protobuf fields `create_revision` and `mod_revision`.
+    let prefix = "first-key\x10\x02\x18";
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    for offset in find_offsets(&std::fs::read(&path).unwrap(), prefix) {
+        file.write_all_at(&[2 ^ 0x40], (offset + prefix.len()) as u64).unwrap();
+    }
+    assert_eq!(catalog.watch("first-key", 2).next().await, Some(WatchUpdate::Compacted));
 }
 
 #[tokio::test]

@@ -30,9 +30,7 @@ fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
     check_paused_node(CatalogConfig::DEFAULT_MEMBER_TTL, CatalogConfig::DEFAULT_MEMBER_TTL);
 }
 
-/// An expected failure. See journal/bug-proxy-hides-restore.md.
 #[test]
-#[should_panic(expected = "the node read the restored snapshot")]
 fn a_restore_within_the_member_ttl_is_detected_behind_a_proxy() {
     check_paused_node(Duration::from_secs(600), Duration::ZERO);
 }

@@ -120,6 +120,7 @@ impl EtcdCluster {
             credential: None,
             tls: None,
             member_ttl: CatalogConfig::DEFAULT_MEMBER_TTL,
+            may_use_proxy: true,
         };
         Some(Self { config, members, directory })
     }
@@ -153,6 +154,12 @@ impl EtcdCluster {
 
     pub async fn kill_member(&mut self, member_index: usize) {
         self.members[member_index].1.kill().await.unwrap();
+    }
+
+    /// Restarts a member with its client port at `endpoint`. It advertises the same address as before.
+    pub async fn move_client_port(&mut self, member_index: usize, endpoint: &str) {
+        self.members[member_index].0.arg(format!("--listen-client-urls=http://{endpoint}"));
+        self.restart_member(member_index).await;
     }
 
     pub async fn restart_member(&mut self, member_index: usize) {

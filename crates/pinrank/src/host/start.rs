@@ -135,7 +135,7 @@ impl StartCommand {
             roles.filter_map(|role| Some(role.to_possible_value()?.get_name().to_owned()));
         let mut command = Command::new(std::env::current_exe()?);
         command
-            .arg("node")
+            .args(["node", "--no-catalog-proxy"])
             .args([format!("--catalog=etcd://{endpoints}"), format!("--store={}", self.store)])
             .arg(format_flag("--data-dir", &self.data_dir.join("node")))
             .arg(format_flag("--secret-file", &self.cluster.credentials.join("secret")))

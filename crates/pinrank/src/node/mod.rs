@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use pinrank_catalog::Roles;
+use pinrank_catalog::{CatalogConfig, Roles};
 use pinrank_rpc::Secret;
 use pinrank_rpc::trace::set_slow_request_threshold;
 use pinrank_server::{Node, NodeConfig};
@@ -61,6 +61,9 @@ pub struct NodeCommand {
     /// Set by `pinrank host` if this node's exit also stops an etcd member
     #[arg(long, hide = true)]
     exit_stops_etcd: bool,
+    /// Set by `pinrank host`, whose --catalog lists etcd's members and no proxy
+    #[arg(long, hide = true)]
+    no_catalog_proxy: bool,
     #[command(flatten)]
     options: NodeOptions,
     #[command(flatten)]
@@ -120,7 +123,10 @@ impl NodeCommand {
             is_insecure: self.options.insecure,
             retention: self.options.get_retention(),
             max_lease_age: Duration::from_secs(self.options.max_lease_age_seconds),
-            catalog: self.options.create_catalog_config(&self.catalog, roles)?,
+            catalog: CatalogConfig {
+                may_use_proxy: !self.no_catalog_proxy,
+                ..self.options.create_catalog_config(&self.catalog, roles)?
+            },
             storage: self.options.create_storage_config(self.data_dir, self.store),
             search: self.options.create_search_config(),
         })
