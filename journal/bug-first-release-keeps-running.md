@@ -12,3 +12,5 @@
 
 **Cost and limit:** After those nodes were killed, the first start waits for their member TTL. A node of 0.1.0 that is paused or cut off
 for longer than that TTL during the upgrade is no member, and cannot be told from a stopped one.
+
+The tester's script expected the new nodes to start beside the old one. A corrected copy checks that the two releases never serve together.
