@@ -155,3 +155,28 @@ def test_load_of_a_full_segment_stays_within_the_memory_limit(tmp_path, shape):
         status = Path(f"/proc/{cluster.nodes[1]['pid']}/status").read_text()
         peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
         assert peak_mib <= budget_mib * 1.25 + 250
+
+
+@pytest.mark.parametrize("length", [450, 5000])
+def test_merges_are_refused_once_they_fill_a_node_that_cannot_write_files(client, tmp_path, length):
+    [directory] = tmp_path.rglob("search")
+    directory.rmdir()
+    rows = generate_rows(0, 26_000)
+    table = client.create_table(
+        "photos", rows | {"caption": [""] * 26_000}, vector_column="embedding"
+    )
+
+    def merge_captions(first_id, end_id, length):
+        table.merge(
+            {"id": rows["id"][first_id:end_id], "caption": ["c" * length] * (end_id - first_id)}
+        )
+
+    def fill_node():
+        for first_id in range(2000, 26_000, 1200):
+            merge_captions(first_id, first_id + 1200, length)
+            assert find_best_id(table, rows["embedding"][7]) == 7
+
+    merge_captions(0, 2000, 450)
+    with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+        fill_node()
+    merge_captions(25_000, 26_000, 2000)

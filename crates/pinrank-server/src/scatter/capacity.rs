@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
-use pinrank_table::SegmentRef;
+use pinrank_table::{SegmentRef, ShardId};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -158,6 +158,35 @@ impl SearchCluster {
             checks.push(check);
         }
         Ok(checks)
+    }
+
+    /// Refuses patch values if every group has a node that reports a full disk and too little memory.
+    /// Any other node can move them to files, so a silent one refuses nothing.
+    pub(super) async fn check_full_disks(
+        &self,
+        table_id: TableId,
+        schema: &TableSchema,
+        segments: &[SegmentRef],
+        patched_shards: &[ShardId],
+    ) -> Result<()> {
+        let routes = self.state.routes.get_routes().unwrap_or_default();
+        let table = ProposedTable { table_id, schema, retained: segments, added: &[] };
+        let answers = self.request_capacities(&routes, &routes.assignment, table).await;
+        let check_group = |group: &Group| {
+            let refusal = routes.nodes.iter().find_map(|node| {
+                let is_owned = |shard| group.get_owner(shard) == node.id;
+                let capacity =
+                    answers.get(&node.id).map(|answer| answer.capacity).filter(|capacity| {
+                        !capacity.stores_rows && patched_shards.iter().copied().any(is_owned)
+                    })?;
+                let owned = segments.iter().filter(|segment| is_owned(segment.shard));
+                let byte_count =
+                    owned.map(|segment| estimate_required_bytes(schema, segment, false)).sum();
+                capacity.check_table(&node.address, schema, byte_count, true).err()
+            });
+            GroupCheck { refusal, ..GroupCheck::default() }
+        };
+        combine_checks(&Vec::from_iter(routes.assignment.groups.iter().map(check_group)))
     }
 
     /// Reserves the added segments on their owners, and returns the replies of the nodes that answer.

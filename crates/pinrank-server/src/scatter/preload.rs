@@ -55,6 +55,16 @@ impl Preloader for SearchCluster {
         self.check_groups(table_id, schema, retained, added).await
     }
 
+    async fn check_patch_capacity(
+        &self,
+        table_id: TableId,
+        schema: &TableSchema,
+        segments: &[SegmentRef],
+        patched_shards: &[ShardId],
+    ) -> Result<()> {
+        self.check_full_disks(table_id, schema, segments, patched_shards).await
+    }
+
     async fn preload_segments(
         &self,
         table_id: TableId,

@@ -1,7 +1,7 @@
 //! Has search nodes load the files of a version before it is published, so that no search waits
 //! for them. If that fails, searches load them on demand.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ const MAX_PATCH_TIMEOUT: Duration = Duration::from_secs(20);
 const PATCH_BYTES_PER_MS: u64 = 8 << 10;
 /// An update of at most this many rows may be a takedown, which must work on a full cluster.
 const MAX_UNCHECKED_ROW_COUNT: u64 = 1024;
+const PATCH_CHECK_BYTES: u64 = 1 << 20;
 
 /// When preloaded segments may be published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,18 @@ pub trait Preloader: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails with `INVALID_ARGUMENT` if a node with a full disk owns one of `patched_shards`, and its share
+    /// of `segments` would not fit in its memory. Their `memory_bytes` include their patch values.
+    async fn check_patch_capacity(
+        &self,
+        _table_id: TableId,
+        _schema: &TableSchema,
+        _segments: &[SegmentRef],
+        _patched_shards: &[ShardId],
+    ) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns when `added` has `readiness`, not counting the nodes that fail or do not answer.
     async fn preload_segments(
         &self,
@@ -84,6 +97,9 @@ impl TableWriter {
         self.context.preloader.locate_shards().await;
         let (mutation, entry) =
             (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
+        if matches!(mutation, Mutation::Merge(_)) {
+            Box::pin(self.check_merge_capacity(snapshot, &entry)).await?;
+        }
         // A node keeps the values of a patch file only for the segments that it has loaded.
         self.preload_added_segments(mutation, snapshot, &entry, preloaded_files).await?;
         self.preload_patches(mutation, snapshot, &entry, preloaded_files).await
@@ -162,6 +178,33 @@ impl TableWriter {
         preloader.check_capacity(table_id, &snapshot.schema, &retained, &added).await
     }
 
+    /// Checks the values of a merge that takes the table past a multiple of [`PATCH_CHECK_BYTES`].
+    async fn check_merge_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
+        let patches = entry.patch_edits.iter().flat_map(|edit| &edit.added);
+        let copied_counts = entry.added_segments.iter().map(|segment| segment.row_count.into());
+        if patches.map(|patch| patch.positions.len()).chain(copied_counts).sum::<u64>()
+            <= MAX_UNCHECKED_ROW_COUNT
+        {
+            return Ok(());
+        }
+        let count_multiples = |segments: &[SegmentRef]| {
+            segments.iter().map(|segment| segment.memory_bytes).sum::<u64>() / PATCH_CHECK_BYTES
+        };
+        let segments = list_compacted_segments(&snapshot.apply(entry)?);
+        if count_multiples(&segments) <= count_multiples(&list_compacted_segments(snapshot)) {
+            return Ok(());
+        }
+        let added_ids = entry.added_segments.iter().map(|segment| segment.file.id);
+        let patched_ids: HashSet<_> =
+            entry.patch_edits.iter().map(|edit| edit.segment_id).chain(added_ids).collect();
+        let patched = segments.iter().filter(|segment| patched_ids.contains(&segment.file.id));
+        let (preloader, shards) =
+            (&self.context.preloader, Vec::from_iter(patched.map(|segment| segment.shard)));
+        preloader
+            .check_patch_capacity(snapshot.id.table_id, &snapshot.schema, &segments, &shards)
+            .await
+    }
+
     /// A takedown may be waiting, so the loads continue without it after a short time. Nothing waits
     /// for a compaction, and after its commit every search and predicate would wait for the loads.
     async fn preload_patches(
@@ -197,6 +240,22 @@ impl TableWriter {
     }
 }
 
+/// The `memory_bytes` of each segment include its share of the patch files.
 fn list_compacted_segments(snapshot: &Snapshot) -> Vec<SegmentRef> {
-    snapshot.segments.iter().map(|entry| entry.estimate_compacted_segment()).collect()
+    let (mut segments, mut row_counts) = (Vec::new(), HashMap::<FileRef, Vec<(usize, u64)>>::new());
+    for (index, entry) in snapshot.segments.iter().enumerate() {
+        segments.push(entry.estimate_compacted_segment());
+        for patch in entry.patches.iter() {
+            if let Some(file) = patch.values.get_file() {
+                row_counts.entry(file).or_default().push((index, patch.positions.len()));
+            }
+        }
+    }
+    for (file, counts) in row_counts {
+        let total_count = counts.iter().map(|&(_, count)| count).sum::<u64>().max(1);
+        for (index, count) in counts {
+            segments[index].memory_bytes += file.length * count / total_count;
+        }
+    }
+    segments
 }
