@@ -14,6 +14,6 @@ jobs that double while they fit and halve when they do not, and then rewrites on
 
 **Tests.** `test_purge_runs_on_a_full_disk`, `test_purge_of_many_packs_frees_a_full_disk`.
 
-**Cost and limits.** A purge can delay a repair on a full disk, and there it may copy a segment many times. Its steps free space only as
-the table's retention, leases and tags allow. It still fails if one pack's live blobs and its segments exceed half of the reserve.
+**Cost and limits.** A purge can delay a repair on a full disk, and there it may copy a segment many times. It takes those steps only
+[if their sources can be collected](bug-failed-purge-uses-up-reserve.md). It still fails if one pack's live blobs and its segments exceed half of the reserve.
 The first test's case of 60 rows is expected to fail: its one pack has 5.3 MB of live blobs, and the whole disk has under 4.7 MB free.

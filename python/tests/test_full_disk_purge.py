@@ -40,14 +40,17 @@ def test_purge_runs_on_a_full_disk(tmp_path, row_count):
         assert table.count_rows(where="id < 100") == row_count - 7
 
 
-@pytest.mark.parametrize("is_erasure", [False, True])
-def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure):
+@pytest.mark.parametrize(
+    ("is_erasure", "has_default_retention"), [(False, False), (True, False), (True, True)]
+)
+def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure, has_default_retention):
     photos = generate_photos(200, blob_bytes=100_000)
     deleted_ids = photos["id"].to_pylist()[::2]
     options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
     with Cluster(tmp_path, *options, node_count=1) as cluster:
         table = create_table(cluster.connect_client(retry_timeout=1), "photos", photos.slice(0, 10))
-        table.set_retention(versions=1, seconds=0)
+        if not has_default_retention:
+            table.set_retention(versions=1, seconds=0)
         for offset in range(10, len(photos), 10):
             table.upsert(photos.slice(offset, 10))
         other_table = cluster.connect_client(retry_timeout=1).create_table(
@@ -67,3 +70,28 @@ def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure):
         rows = table.scan(columns=["image"]).to_arrow().sort_by("id")
         assert rows["image"].to_pylist() == images[1::2]
         other_table.upsert(create_photos(0, 10, 500_000))
+
+
+@pytest.mark.parametrize("blocker", ["retention", "tag"])
+def test_refused_purge_leaves_the_reserve_to_an_erasure(tmp_path, blocker):
+    photos = generate_photos(200, blob_bytes=100_000)
+    options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
+    with Cluster(tmp_path, *options, node_count=1) as cluster:
+        client = cluster.connect_client(retry_timeout=1)
+        create_table(client, "portraits", photos.slice(0, 10))
+        table = create_table(client, "photos", photos.slice(0, 10))
+        for offset in range(10, len(photos), 10):
+            table.upsert(photos.slice(offset, 10))
+        if blocker == "tag":
+            table.create_tag("before")
+            table.set_retention(versions=1, seconds=0)
+        other_table = client.create_table(
+            "other", create_photos(0, 1, 1), vector_column="embedding", blob_columns=["image"]
+        )
+        with pytest.raises(pinrank.OverloadedError, match="full"):
+            fill_disk(other_table)
+        table.delete(ids=photos["id"].to_pylist()[::2])
+        with pytest.raises(pinrank.OverloadedError, match=f"smaller steps while .*{blocker}"):
+            table.compact(purge=True)
+        portraits = cluster.connect_client().open_table("portraits")
+        portraits.wait_for_erasure(portraits.erase([0])["erasure_id"], timeout_seconds=60)

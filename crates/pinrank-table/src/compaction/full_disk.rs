@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pinrank_catalog::Revision;
-use pinrank_core::{ErrorCode, FileId, Result};
+use pinrank_core::{Error, ErrorCode, FileId, Result};
 
 use super::Policy;
 use super::packs::find_sparse_packs;
@@ -12,11 +12,30 @@ use crate::{SnapshotSelector, TableSelector, TableWriter};
 
 const MAX_PACKS_PER_JOB: usize = 64;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PurgeKind {
+    /// Earlier versions expire by the table's retention rule.
+    Manual,
+    /// Earlier versions expire whatever that rule is.
+    Erasure,
+}
+
+pub(super) struct IncrementalPurge {
+    kind: PurgeKind,
+    /// The `OVERLOADED` error of the ordinary jobs.
+    cause: Error,
+}
+
 impl TableWriter {
     /// Like one pass of [`Policy::Purge`], without merges. The jobs that precede a failure stay
     /// committed, so a repeat continues once their sources have been collected.
-    pub(super) async fn purge_incrementally(&self, table: TableSelector<'_>) -> Result<()> {
-        let tables = &self.context.tables;
+    pub(super) async fn purge_incrementally(
+        &self,
+        table: TableSelector<'_>,
+        kind: PurgeKind,
+        cause: Error,
+    ) -> Result<()> {
+        let (tables, purge) = (&self.context.tables, &IncrementalPurge { kind, cause });
         let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
         let mut packs = match find_sparse_packs(&self.context, pin.snapshot(), Policy::Purge).await
         {
@@ -30,7 +49,7 @@ impl TableWriter {
         while !packs.is_empty() {
             pack_count = pack_count.min(packs.len()).min(MAX_PACKS_PER_JOB);
             let job_packs = packs[..pack_count].iter().copied().collect();
-            match self.run_job_with_collection(table, None, job_packs).await {
+            match self.run_job_with_collection(table, purge, None, job_packs).await {
                 Ok(()) => {
                     packs.drain(..pack_count);
                     pack_count *= 2;
@@ -41,28 +60,38 @@ impl TableWriter {
                 Err(error) => return Err(error),
             }
         }
-        self.run_rounds(table, Policy::Purge, true).await
+        self.run_rounds(table, Policy::Purge, Some(purge)).await
     }
 
     /// Commits one job of a purge. If it does not fit, it is repeated once after a collection.
+    ///
+    /// It refuses a job whose sources could not be collected afterwards. The output would stay in
+    /// the disks' reserve, which repairs and the erasures of other tables need.
     pub(super) async fn run_job_with_collection(
         &self,
         table: TableSelector<'_>,
+        purge: &IncrementalPurge,
         segments: Option<BTreeSet<FileId>>,
         packs: BTreeSet<FileId>,
     ) -> Result<()> {
-        let run_job = || {
+        let (tables, ignores_retention) = (&self.context.tables, purge.kind == PurgeKind::Erasure);
+        let run_job = || async {
+            if let Some(blocker) = tables.find_collection_blocker(table, ignores_retention).await? {
+                return Err(Error::overloaded(format!(
+                    "{}; table '{}' cannot be purged in smaller steps while {blocker}",
+                    purge.cause.message, table.name
+                )));
+            }
             let (segments, packs) = (segments.clone(), packs.clone());
-            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true })
+            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true }).await
         };
         match run_job().await {
             Err(error) if error.code == ErrorCode::Overloaded => {}
             outcome => return outcome.map(drop),
         }
-        let tables = &self.context.tables;
         // This waits for the fence of the failed upload, whose tombstones the collection then applies.
         tables.storage().list_upload_blockers(Revision::MAX).await?;
-        tables.run_collection(table).await?;
+        tables.collect_replaced_files(table, ignores_retention).await?;
         run_job().await.map(drop)
     }
 }

@@ -12,6 +12,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pinrank_core::{Error, ErrorCode, FileId, Result};
 
 pub(crate) use self::bars::BarCompaction;
+use self::full_disk::IncrementalPurge;
+pub(crate) use self::full_disk::PurgeKind;
 use self::packs::find_sparse_packs;
 pub(crate) use self::packs::{find_referencing_segments, move_blobs, read_pack_lists};
 pub(crate) use self::patches::PatchCompaction;
@@ -36,21 +38,30 @@ impl TableWriter {
     /// With `purge`, no file of the returned version holds any byte of a row or blob that was
     /// deleted or replaced before the call.
     pub async fn compact(&self, table: impl Into<TableSelector<'_>>, purge: bool) -> Result<u64> {
-        let (tables, table) = (&self.context.tables, table.into());
+        self.run_passes(table.into(), purge.then_some(PurgeKind::Manual)).await
+    }
+
+    /// Like [`Self::compact`]. It purges if `purge` is set.
+    pub(crate) async fn run_passes(
+        &self,
+        table: TableSelector<'_>,
+        purge: Option<PurgeKind>,
+    ) -> Result<u64> {
+        let tables = &self.context.tables;
         let table =
             TableSelector::with_id(table.name, tables.read_selected_head(table).await?.table_id);
         // The last pass covers segments committed during the first. Those can hold the obsolete copy
         // of a deleted row; later ones cannot, because the copy's source segment is gone.
         let passes: &[Policy] = match purge {
-            true => &[Policy::Purge, Policy::Purge],
-            false => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
+            Some(_) => &[Policy::Purge, Policy::Purge],
+            None => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
         };
         for &policy in passes {
-            match self.run_compaction(table, policy).await {
-                Err(error) if purge && error.code == ErrorCode::Overloaded => {
-                    self.purge_incrementally(table).boxed().await?
+            match (self.run_compaction(table, policy).await, purge) {
+                (Err(error), Some(kind)) if error.code == ErrorCode::Overloaded => {
+                    self.purge_incrementally(table, kind, error).boxed().await?
                 }
-                outcome => outcome?,
+                (outcome, _) => outcome?,
             }
         }
         self.compact_metadata(table).await?;
@@ -89,17 +100,17 @@ impl TableWriter {
         table: TableSelector<'_>,
         policy: Policy,
     ) -> Result<()> {
-        self.run_rounds(table, policy, false).await
+        self.run_rounds(table, policy, None).await
     }
 
-    /// If `is_disk_full`, it rewrites one segment at a time, and merges none.
+    /// With `incremental_purge`, it rewrites one segment at a time, and merges none.
     async fn run_rounds(
         &self,
         table: TableSelector<'_>,
         policy: Policy,
-        is_disk_full: bool,
+        incremental_purge: Option<&IncrementalPurge>,
     ) -> Result<()> {
-        let tables = &self.context.tables;
+        let (tables, is_disk_full) = (&self.context.tables, incremental_purge.is_some());
         let mut packs = BTreeSet::new();
         for round in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
@@ -135,8 +146,11 @@ impl TableWriter {
                 let segments = names_segments.then_some(segments);
                 let is_purge = policy == Policy::Purge;
                 async move {
-                    if is_disk_full {
-                        return self.run_job_with_collection(table, segments, packs).boxed().await;
+                    if let Some(purge) = incremental_purge {
+                        return self
+                            .run_job_with_collection(table, purge, segments, packs)
+                            .boxed()
+                            .await;
                     }
                     self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge })
                         .await

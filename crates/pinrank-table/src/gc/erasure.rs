@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::erasure_record::{Erasure, Stage};
 use super::list_protections;
 use crate::commit::Mutation;
+use crate::compaction::PurgeKind;
 use crate::{TableSelector, TableWriter, Tables};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,7 +90,7 @@ impl TableWriter {
         // The purge then removes every patch with an older key, so those keys become garbage.
         let table = TableSelector::with_id(&name, erasures[0].status.table_id);
         self.commit_mutation(table, Mutation::ReplaceValueKey).await?;
-        self.compact(table, true).await?;
+        self.run_passes(table, Some(PurgeKind::Erasure)).await?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {
             return Ok(());

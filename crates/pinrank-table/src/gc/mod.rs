@@ -34,7 +34,7 @@ use self::view::TableView;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::lease::decode_first_version;
 use crate::log::{TableLog, TableState};
-use crate::{TableSelector, Tables, metrics};
+use crate::{SnapshotSelector, TableSelector, Tables, metrics};
 
 /// How long a collection waits for running requests to release versions below the floor.
 const RANGE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,6 +81,38 @@ impl Tables {
         metrics::OLDEST_LEASE_AGE.with_label_values(&[table.name]).set(oldest_age as i64);
         self.storage().apply_tombstones().await?;
         Ok((log, blockers))
+    }
+
+    /// Describes a lease, a tag or a retention rule that may keep files which a commit replaces.
+    pub(crate) async fn find_collection_blocker(
+        &self,
+        table: TableSelector<'_>,
+        ignores_retention: bool,
+    ) -> Result<Option<String>> {
+        let log = self.open_log(self.read_selected_head(table).await?.table_id);
+        let view = log.read_view().await?;
+        let Retention { versions, seconds } = view.state.retention;
+        if ignores_retention || (versions, seconds) == (1, 0) {
+            return Ok(view.holds.first().map(ToString::to_string));
+        }
+        Ok(Some(format!(
+            "its retention is {versions} versions and {seconds} seconds, instead of 1 and 0"
+        )))
+    }
+
+    /// Collects `table`. With `ignores_retention`, every version with a replaced segment expires.
+    pub(crate) async fn collect_replaced_files(
+        &self,
+        table: TableSelector<'_>,
+        ignores_retention: bool,
+    ) -> Result<()> {
+        let pin = self.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let (head, removal_version) =
+            (pin.snapshot().id, pin.snapshot().summary.last_removal_version);
+        drop(pin);
+        let min_floor = if ignores_retention { removal_version } else { 0 };
+        self.expire_versions(&self.open_log(head.table_id), head.version, min_floor).await?;
+        self.storage().apply_tombstones().await.map(drop)
     }
 
     /// Collects the versions that the retention rule does not keep, and those below `min_floor`.
