@@ -11,7 +11,11 @@ deleted the only replicas of a table.
 to eight nodes of that file for the history that their catalog has, and refuses to start if one still has the former. A directory at another
 address than its recorded one is exempt, because a restore drill starts copies of the directories while the original runs.
 
-**Test:** `test_node_refuses_the_catalog_of_its_clusters_copy`, `test_copy_of_a_directory_joins_the_copy_while_the_original_runs`.
+An independent model that tested this fix showed that the file lacked the nodes with only the coordinator role, which were thus neither
+checked nor asked. Version 2 of the file adds the coordinators' addresses.
+
+**Test:** `test_node_refuses_the_copy_if_the_coordinator_has_no_other_role`,
+`test_node_refuses_the_catalog_of_its_clusters_copy`, `test_copy_of_a_directory_joins_the_copy_while_the_original_runs`.
 
 **Cost:** One catalog read at each start, and up to 2 s at the first start after a rollback.
 

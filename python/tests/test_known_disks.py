@@ -124,3 +124,35 @@ def test_copy_of_a_directory_joins_the_copy_while_the_original_runs(tmp_path, cl
     start_worker(copy, tmp_path / "worker")
     wait_until(lambda: not find_files([tmp_path / "worker"], IMAGE))
     assert find_files([original.data_directory], IMAGE)
+
+
+@pytest.mark.parametrize("moved_index", [0, 1])
+def test_node_refuses_the_copy_if_the_coordinator_has_no_other_role(tmp_path, moved_index):
+    with Cluster(tmp_path / "original", *OPTIONS, node_count=2) as original:
+        stop_cluster(original)
+        ignore = shutil.ignore_patterns("node-*")
+        shutil.copytree(original.data_directory, tmp_path / "copy", ignore=ignore)
+        original.start_processes()
+        roles, nodes = ["coordinator", "fetch"], []
+        # The lists keep the addresses of the first two nodes, which have all roles.
+        urls = [url.replace("127.0.0.1", "127.0.0.2") for url in original.urls]
+        for role, url in zip(roles, urls, strict=True):
+            options = [f"--roles={role}", f"--data-dir={tmp_path / role}"]
+            options += [f"--listen={url.partition('//')[2]}", "--http-listen=127.0.0.1:0"]
+            nodes.append(subprocess.Popen(replace_options(original.nodes[0]["command"], *options)))
+        original.restarted_nodes += nodes
+        for role, url in zip(roles, urls, strict=True):
+            wait_for_record(tmp_path / role, url)
+        original.kill_node(0)
+        original.kill_node(1)
+        for role, url in zip(roles, reversed(urls), strict=True):
+            wait_for_record(tmp_path / role, url)
+        copy = Cluster(tmp_path / "copy", *OPTIONS, node_count=1)
+        accept_rollback(copy)
+        with copy:
+            nodes[moved_index].kill()
+            nodes[moved_index].wait()
+            options = [word for word in copy.nodes[0]["command"] if word.startswith("--catalog")]
+            command = replace_options(nodes[moved_index].args, *options)
+            result = subprocess.run(command, capture_output=True, text=True, timeout=30)
+        assert "--catalog is not the catalog of this data directory" in result.stderr

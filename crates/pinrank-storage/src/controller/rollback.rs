@@ -32,17 +32,21 @@ impl StorageConfig {
     ) -> Result<()> {
         // Opening the directory reports an unusable one.
         let Ok(Some(disks)) = KnownDisks::read(&self.data_directory).await else { return Ok(()) };
-        let KnownDisks { history_id, mut workers, caches } = disks;
+        let KnownDisks { history_id, mut workers, caches, coordinator_addresses } = disks;
         workers.extend(caches);
+        let mut peers =
+            Vec::from_iter(workers.into_iter().map(|(id, address)| (Some(id), address)));
+        peers.extend(coordinator_addresses.into_iter().map(|address| (None, address)));
         // A directory at another address may be a copy too, as in a restore drill.
-        let is_listed = workers.extract_if(.., |_, address| address == own_address).count() > 0;
+        let is_listed = peers.extract_if(.., |(_, address)| address == own_address).count() > 0;
         if !is_listed || read_history_id(catalog).await? == history_id {
             return Ok(());
         }
-        let peers = workers.into_iter().choose_multiple(&mut rand::rng(), PEER_SAMPLE_SIZE);
-        let checks = peers.into_iter().map(|(node_id, address)| async move {
+        let peers = peers.into_iter().choose_multiple(&mut rand::rng(), PEER_SAMPLE_SIZE);
+        let checks = peers.into_iter().map(|(expected_id, address)| async move {
             let reply = rpc_client.call(&address, &GetHistoryId, PEER_TIMEOUT).await;
-            if reply != Ok((node_id, history_id)) {
+            let Ok((node_id, peer_history_id)) = reply else { return Ok(()) };
+            if peer_history_id != history_id || expected_id.is_some_and(|id| id != node_id) {
                 return Ok(());
             }
             Err(Error::invalid_argument(format!(
