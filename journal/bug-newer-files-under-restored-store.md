@@ -13,7 +13,8 @@ until the controller has swept the store as after a rollback.
 
 **Test:** `test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store`, `test_erasure_reaches_files_from_just_after_a_restored_backup`.
 
-**Cost:** After each start of a cluster, erasures wait for the controller's first sweep, which needs every table's metadata to be readable.
+**Cost:** After each start of a cluster, erasures wait for the controller's first sweep, or for
+[a search](bug-unreadable-table-blocks-erasures-after-start.md) if a table is unreadable.
 Concurrent writes can cause a second listing of the store.
 
 **Wrong guess:** The first fix required a later generation in the store. The last 5 s of writes have none, and their files were missed.

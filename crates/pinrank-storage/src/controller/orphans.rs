@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{self, join_all};
 use pinrank_catalog::Revision;
 use pinrank_core::{NodeId, Result};
 use tokio::time::Instant;
@@ -14,9 +14,11 @@ use crate::caches;
 use crate::context::Context;
 use crate::pending::{PendingDeletion, PendingRecord, remove_key_if_unchanged};
 use crate::protocol::GetUsage;
+use crate::store::read_start_coverage;
 use crate::tombstone::{self, Marker};
 
 const INTERVALS_BETWEEN_STORE_SWEEPS: u32 = 3600;
+const INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES: u32 = 30;
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The records of unfinished deletions. They must be read before the survey, so that it covers
@@ -58,13 +60,18 @@ impl DeletionRequests {
 
 pub(super) struct OrphanCollector {
     next_store_sweep: Instant,
+    next_newer_file_search: Instant,
     /// The revision of each record whose sweep has met ambiguous files.
     swept_revisions: HashMap<String, Revision>,
 }
 
 impl OrphanCollector {
     pub fn new() -> Self {
-        Self { next_store_sweep: Instant::now(), swept_revisions: HashMap::new() }
+        Self {
+            next_store_sweep: Instant::now(),
+            next_newer_file_search: Instant::now(),
+            swept_revisions: HashMap::new(),
+        }
     }
 
     /// `has_advanced_map` is whether this round has stored the successor of the surveyed map.
@@ -81,6 +88,8 @@ impl OrphanCollector {
         tombstone::write_markers(context, &survey.map, unmarked_workers).await?;
         if survey.is_complete() {
             self.sweep_orphans(context, survey, &requests).await?;
+        } else if let Some(record) = &requests.newer_files {
+            self.search_newer_files(context, survey, record).await?;
         }
         for Marker { node, revision } in &requests.markers {
             let key = tombstone::get_marker_key(node.node_id);
@@ -146,6 +155,30 @@ impl OrphanCollector {
         Ok(())
     }
 
+    /// Removes `record` if nothing could be from after a restored backup. It deletes no file, so an
+    /// incomplete `survey` suffices, and an unreadable table does not block the erasures of others.
+    async fn search_newer_files(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        record: &PendingRecord,
+    ) -> Result<()> {
+        if Instant::now() < self.next_newer_file_search {
+            return Ok(());
+        }
+        let outcome = may_have_newer_files(context, survey).await;
+        let outcome =
+            outcome.inspect_err(|error| tracing::warn!(%error, "cannot search for newer files"));
+        if outcome != Ok(false) {
+            self.next_newer_file_search = Instant::now()
+                + context.config.maintenance_interval * INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES;
+            return Ok(());
+        }
+        tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
+            .await?;
+        self.remove_record(context, survey, record.key, record.revision).await
+    }
+
     /// Removes a record whose sweep has succeeded. Ambiguous files take a second sweep, which deletes
     /// those of an abandoned history: the first has deleted all with a higher revision.
     async fn remove_record(
@@ -163,6 +196,25 @@ impl OrphanCollector {
         context.controller.request_round();
         Ok(())
     }
+}
+
+/// Returns whether a possible orphan's upload had not been closed before the cluster started.
+async fn may_have_newer_files(context: &Context, survey: &Survey) -> Result<bool> {
+    let reported_files = survey.reports.values().flat_map(|report| &report.unlisted_files);
+    let mut file_ids = Vec::from_iter(reported_files.map(|file| file.id));
+    if let Some(store) = &context.store {
+        file_ids.extend(store.list_files().await?.iter().map(|file| file.id));
+    }
+    if let Some(versions) = context.get_bucket_versions() {
+        let collect_ids = |versioned_ids| {
+            file_ids.extend(versioned_ids);
+            future::ok(HashSet::new())
+        };
+        versions.sweep_versions(collect_ids).await?;
+    }
+    let coverage = read_start_coverage(&context.catalog).await?;
+    file_ids.retain(|file_id| !coverage.is_closed(file_id.upload_id()));
+    Ok(!survey.select_orphan_candidates(context, file_ids).await?.is_empty())
 }
 
 /// Lists the store, and marks the workers whose orphans are unknown.

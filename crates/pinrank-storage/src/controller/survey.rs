@@ -165,9 +165,21 @@ impl Survey {
     pub async fn select_orphan_ids(
         &self,
         context: &Context,
+        file_ids: Vec<FileId>,
+    ) -> Result<HashSet<FileId>> {
+        match self.is_complete() {
+            true => self.select_orphan_candidates(context, file_ids).await,
+            false => Ok(HashSet::new()),
+        }
+    }
+
+    /// Returns those of `file_ids` that are orphans unless an unreadable file references them.
+    pub async fn select_orphan_candidates(
+        &self,
+        context: &Context,
         mut file_ids: Vec<FileId>,
     ) -> Result<HashSet<FileId>> {
-        file_ids.retain(|&file_id| self.is_complete() && !self.live_files.contains_file(file_id));
+        file_ids.retain(|&file_id| !self.live_files.contains_file(file_id));
         let get_revision = |file_id: &FileId| get_start_revision(file_id.upload_id());
         let later_revision = file_ids
             .iter()

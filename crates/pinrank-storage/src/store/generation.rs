@@ -23,6 +23,8 @@ use crate::upload::{OpenUploads, UploadListing};
 const GENERATION_KEY: &str = "storage/generation";
 /// Has the [`OpenUploads`] from just before the recorded generation.
 const COVERAGE_KEY: &str = "storage/generation-coverage";
+/// Has the coverage from when [`PendingDeletion::NewerFiles`] was first recorded.
+const START_COVERAGE_KEY: &str = "storage/start-coverage";
 pub(super) const GENERATIONS_PREFIX: &str = "pinrank-generations";
 const FORMAT_SUFFIX: &str = ".v1";
 const ACCEPTANCE_SUFFIX: &str = "-accept-loss";
@@ -75,7 +77,18 @@ impl Store {
         }
         let cause = "the store has not been searched for files from after a restored backup since \
                      the cluster started; if this lasts, resolve the problems in `pinrank status`";
-        PendingDeletion::NewerFiles.write_record(catalog, cause).await
+        let record = PendingDeletion::NewerFiles.create_record(cause);
+        let mut operations = vec![record];
+        // An unfinished search may be for files of a restore before an earlier start.
+        if PendingDeletion::NewerFiles.read_record(catalog).await?.is_none() {
+            // A later generation suggests a restore, and an upgrade may have postdated the coverage.
+            let coverage = match objects.iter().any(|object| object.generation > recorded) {
+                true => OpenUploads::default(),
+                false => read_coverage(catalog).await?,
+            };
+            operations.push(Operation::put(START_COVERAGE_KEY, encode_value(&coverage)));
+        }
+        catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
     }
 
     /// Has this node start a generation within [`MIN_INTERVAL`].
@@ -157,6 +170,13 @@ pub(super) async fn read_coverage(catalog: &Catalog) -> Result<OpenUploads> {
             .transact_idempotent(Transaction::new([Compare::absent(COVERAGE_KEY)], [put]))
             .await?;
     }
+}
+
+/// Returns a listing whose closed uploads precede any backup that a pending
+/// [`PendingDeletion::NewerFiles`] concerns.
+pub(crate) async fn read_start_coverage(catalog: &Catalog) -> Result<OpenUploads> {
+    let entry = catalog.get(START_COVERAGE_KEY).await?;
+    entry.map_or(Ok(OpenUploads::default()), |entry| entry.decode())
 }
 
 async fn create_coverage_record(catalog: &Catalog) -> Result<Operation> {

@@ -30,6 +30,7 @@ use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::damage::StoredRange;
+pub(crate) use self::generation::read_start_coverage;
 use self::identity::IDENTITY_PATH;
 pub(crate) use self::interruption::{InterruptionFlag, ReplyHeaders};
 pub(crate) use self::keys::StoreUris;

@@ -1,0 +1,83 @@
+"""Erasures in a cluster that has started with an unreadable table."""
+
+import shutil
+
+import pytest
+
+from support.cluster import Cluster, find_files, wait_until
+from support.data import create_table, generate_photos
+from support.rollback import stop_cluster
+
+PHOTOS = generate_photos(20, blob_bytes=20_000)
+IMAGE = PHOTOS["image"][0].as_py()
+
+
+@pytest.fixture
+def stopped_cluster(tmp_path):
+    """A cluster whose table "damaged" is unreadable, and whose table "photos" lacks photo 0."""
+
+    def list_generations():
+        return [int(path.stem) for path in store.glob("pinrank-generations/*.v1")] or [0]
+
+    store = tmp_path / "cluster/store"
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        create_table(cluster.connect_client(), "damaged", PHOTOS.slice(1))
+        paths, last_generation = list(store.glob("files/*")), max(list_generations())
+        table = create_table(cluster.connect_client(), "photos", PHOTOS.slice(2))
+        # The second generation begins after the uploads of "damaged", and so covers them.
+        wait_until(lambda: min(list_generations()) > last_generation)
+        table.upsert(PHOTOS.slice(1, 1))
+        wait_until(lambda: min(list_generations()) > last_generation + 1)
+        stop_cluster(cluster)
+        for path in paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        yield cluster
+
+
+def erase_photo(cluster):
+    table = cluster.connect_client().open_table("photos")
+    table.upsert(PHOTOS.slice(0, 1))
+    return table, table.erase([PHOTOS["id"][0].as_py()])["erasure_id"]
+
+
+def test_unreadable_table_does_not_block_the_erasures_of_another(stopped_cluster):
+    stopped_cluster.start_processes()
+    table, erasure_id = erase_photo(stopped_cluster)
+    table.wait_for_erasure(erasure_id, timeout_seconds=60)
+    assert not find_files([stopped_cluster.data_directory], IMAGE)
+
+
+@pytest.mark.parametrize("tag_count", [0, 300])
+def test_erasure_waits_for_newer_files_behind_an_unreadable_table(
+    tmp_path, stopped_cluster, tag_count
+):
+    cluster, directory = stopped_cluster, stopped_cluster.data_directory
+    backup = shutil.copytree(directory, tmp_path / "backup", symlinks=True)
+    cluster.start_processes()
+    table = cluster.connect_client().open_table("photos")
+    # The tags decide whether the restored catalog reaches the revision of the photo's upload.
+    for number in range(tag_count):
+        table.create_tag(f"tag{number}")
+    table.upsert(PHOTOS.slice(0, 1))
+    stop_cluster(cluster)
+    # As in a restore in place, the store keeps its inodes and its newer files.
+    shutil.rmtree(backup / "store/files")
+    for name in ["store/files", "store/pinrank-store.json"]:
+        (directory / name).rename(backup / name)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    cluster.start_processes()
+    table, erasure_id = erase_photo(cluster)
+
+    def has_blocker():
+        erasure = table.describe_erasure(erasure_id)
+        assert erasure["state"] != "finished"
+        return any("restored backup" in blocker for blocker in erasure["blockers"])
+
+    wait_until(has_blocker)
+    # Each call waits for a round of the controller.
+    for _ in range(3):
+        assert any("restored backup" in blocker for blocker in table.collect_garbage()["blockers"])
+    cluster.connect_client().drop_table("damaged")
+    table.wait_for_erasure(erasure_id, timeout_seconds=60)
+    assert not find_files([directory], IMAGE)
