@@ -30,5 +30,7 @@ pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
     KeyPredicate, Predicate,
 };
-pub use schema::{MAX_DIMENSION, TableSchema, copy_pandas_type, get_pandas_type};
+pub use schema::{
+    MAX_DIMENSION, TableSchema, copy_pandas_type, get_pandas_type, restore_struct_nulls,
+};
 pub use score::{Metric, compare_ranks, compute_cosine, compute_score};

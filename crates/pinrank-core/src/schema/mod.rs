@@ -5,6 +5,7 @@ mod encoding;
 mod extension;
 mod normalize;
 mod scalar_cast;
+mod struct_nulls;
 #[cfg(test)]
 pub(crate) mod tests;
 mod types;
@@ -21,6 +22,7 @@ use self::encoding::EncodedSchema;
 pub(crate) use self::extension::check_period_ordinals;
 pub use self::extension::{copy_pandas_type, get_pandas_type};
 pub(crate) use self::scalar_cast::convert_temporal_keys;
+pub use self::struct_nulls::restore_struct_nulls;
 use self::types::{
     REFERENCE_KEY, create_blob_field, create_id_field, create_narrow_field, create_reference_field,
     create_vector_field,

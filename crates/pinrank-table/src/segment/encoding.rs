@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayData, ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array,
-    RecordBatch, RecordBatchReader,
+    RecordBatch, RecordBatchIterator, RecordBatchReader,
 };
 use arrow::buffer::MutableBuffer;
 use arrow::compute::concat_batches;
@@ -23,7 +23,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnPath;
-use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
+use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
@@ -268,6 +268,8 @@ impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
             .fold(0usize, |sum, chunk| sum.saturating_add(chunk.num_values() as usize));
         let batch_size = count_batch_rows(row_count, item_count).min(max_row_count);
         let reader = builder.with_projection(projection).with_batch_size(batch_size).build();
-        reader.map_err(Error::data_corrupted)
+        let reader = reader.map_err(Error::data_corrupted)?;
+        let schema = reader.schema();
+        Ok(RecordBatchIterator::new(reader.map(|batch| restore_struct_nulls(batch?)), schema))
     }
 }

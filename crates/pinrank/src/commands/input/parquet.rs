@@ -14,6 +14,7 @@ use parquet::basic::Type;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::Int96Type;
 use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use pinrank_core::restore_struct_nulls;
 
 use super::parquet_pages::CheckedRowGroups;
 use super::range_index;
@@ -174,7 +175,7 @@ pub(super) fn read_batches(
     let empty_batch = RecordBatch::new_empty(reader.schema());
     let (expected_count, mut row_count) = (row_groups.num_rows(), 0);
     Ok(Box::new(reader.chain([Ok(empty_batch)]).map(move |batch| {
-        let batch = batch?;
+        let batch = restore_struct_nulls(batch?)?;
         row_count += batch.num_rows();
         ensure!(
             batch.num_rows() > 0 || row_count == expected_count,
