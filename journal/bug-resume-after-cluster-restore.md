@@ -27,3 +27,4 @@ If all rows of that chunk are barred, the resume can need `--restart`.
 **Open.** If other writes have stored such a chunk's IDs, its loss is missed. Once the version has expired, the table and the progress
 file equal those after a later overwrite, so no fix is possible. Refusing every such resume would force `--restart`, which undoes later
 deletes. `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused` is expected to fail.
+So is its case with a retained version. That one could be decided by comparing the chunk's values with those of the version, which is not implemented.

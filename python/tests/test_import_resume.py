@@ -141,12 +141,16 @@ def test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expir
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="an earlier release left no evidence"
 )
-def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused(tmp_path):
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused(
+    tmp_path, is_expired
+):
     with restore_cluster_during_import(tmp_path) as (importer, table):
         rewrite_progress(tmp_path, convert_to_format_1)
         for index in range(20):
-            table.upsert(create_rows([index]))
-        expire_versions(importer)
+            table.upsert(create_rows([index] if is_expired else IDS))
+        if is_expired:
+            expire_versions(importer)
         command = [BINARY_PATH, "import", table.name, *ARGUMENTS]
         status = subprocess.call(command, env=importer.environment, cwd=importer.directory)
         if status == 0 and table.count_rows(where="image IS NOT NULL") < len(IDS):
@@ -233,6 +237,19 @@ def test_replaced_file_with_the_same_size_and_time_is_refused(importer, name):
     status = path.stat()
     path.write_bytes(path.read_bytes()[:-1] + b"0")
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert "changed since" in importer.run_command(*command, expected_status=1)
+
+
+def test_fingerprint_of_a_join_covers_an_empty_matrix_as_in_earlier_releases(importer):
+    for index in range(2):
+        importer.write_text(f"rows/{index}.csv", f"id,path\n{index},{index}.jpg")
+        np.save(importer.create_path(f"rows/{index}.npy"), np.ones((1, 2)))
+    np.save(importer.create_path("rows/2.npy"), np.ones((0, 2)))
+    importer.write_text("images/0.jpg", "image")
+    command = ["import", importer.table_name, "rows", *ARGUMENTS[1:], "--jobs=1"]
+    assert "committed 1 rows" in importer.run_command(*command, expected_status=1)
+    importer.write_text("images/1.jpg", "image")
+    (importer.directory / "rows/2.npy").unlink()
     assert "changed since" in importer.run_command(*command, expected_status=1)
 
 

@@ -1,6 +1,7 @@
 """A join gives each row the vector of its own shard, or is refused."""
 
 import itertools
+from urllib.parse import quote
 
 import numpy as np
 import pyarrow as pa
@@ -26,7 +27,8 @@ def write_shards(importer, template, keys, row_counts):
 
 
 def assert_joined(importer, row_counts):
-    assert importer.import_rows().to_pylist() == create_rows(range(sum(row_counts))).to_pylist()
+    rows = importer.import_rows().select(["id", "embedding"])
+    assert rows.to_pylist() == create_rows(range(sum(row_counts))).to_pylist()
 
 
 @pytest.mark.parametrize("row_counts", [[2, 2, 2], [1, 2, 3]])
@@ -90,3 +92,85 @@ def test_equal_names_with_different_numbers_of_digits_are_joined(importer):
     for template in ["{}_768d.npy", "{}_v2.parquet"]:
         write_shards(importer, template, ["7news", "ap", "getty3"], [2] * 3)
     assert_joined(importer, [2] * 3)
+
+
+DATE_TEMPLATES = [
+    ("emb/2024-{}.npy", "meta/year=2024/month={0[1]}/part-0.parquet"),
+    ("emb_{}.npy", "meta_2024-{}.parquet"),
+    ("2024/03/emb_{}.npy", "2024/03/{}.parquet"),
+    ("emb_{}.03.2024.npy", "meta_2024-03-{}.parquet"),
+]
+
+
+@pytest.mark.parametrize("templates", DATE_TEMPLATES)
+def test_gap_is_refused_if_only_one_side_has_whole_dates(importer, templates):
+    write_shards(importer, templates[0], ["05", "07", "08"], [2] * 3)
+    write_shards(importer, templates[1], ["05", "06", "08"], [2] * 3)
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.parametrize("templates", DATE_TEMPLATES)
+def test_equal_dates_are_joined_if_only_one_side_has_whole_dates(importer, templates):
+    for template in templates:
+        write_shards(importer, template, ["01", "02", "04", "05"], [2] * 4)
+    assert_joined(importer, [2] * 4)
+
+
+def write_parts(importer, template, keys, row_counts):
+    """Write two files for each key, the first with one row."""
+    names = [template.format(quote(key), index) for key in keys for index in range(2)]
+    part_counts = [count for row_count in row_counts for count in (1, row_count - 1)]
+    write_shards(importer, "{}", names, part_counts)
+
+
+@pytest.mark.parametrize(
+    "templates",
+    [
+        ("{}_emb.npy", "{}/part-{}.parquet"),
+        ("{}.npy", "{}_part{}.parquet"),
+        ("{}_meta.parquet", "{}/{}.npy"),
+    ],
+)
+@pytest.mark.parametrize(
+    "keys",
+    [["news", "news_archive", "sport"], ["news", "news_archive"], ["Brno", "New York", "Ústí"]],
+)
+def test_shards_of_several_files_are_joined_by_name(importer, keys, templates):
+    row_counts = [4, 3, 2][: len(keys)]
+    write_shards(importer, templates[0], keys, row_counts)
+    write_parts(importer, templates[1], keys, row_counts)
+    assert_joined(importer, row_counts)
+
+
+def test_reordered_shards_of_several_files_must_have_equal_row_counts(importer):
+    write_shards(importer, "{}_emb.npy", ["news", "news_archive"], [3, 4])
+    write_parts(importer, "{}/part-{}.parquet", ["news", "news_archive"], [4, 3])
+    importer.assert_refused("has 3 vectors")
+
+
+def test_gap_in_directories_of_several_files_is_refused(importer):
+    write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
+    write_parts(importer, "shard={}/part-{}.parquet", ["0", "1"], [3, 3])
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.parametrize(
+    ("vector_counts", "row_counts"), [([4, 4], [0, 2, 6]), ([3, 3, 3], [3, 0, 3, 3])]
+)
+def test_differently_divided_sides_may_have_an_empty_file(importer, vector_counts, row_counts):
+    write_shards(importer, "emb_{}.npy", range(len(vector_counts)), vector_counts)
+    write_shards(importer, "part-{}.parquet", range(len(row_counts)), row_counts)
+    assert_joined(importer, row_counts)
+
+
+def test_first_and_last_shard_of_one_group_may_not_be_missing(importer):
+    write_shards(importer, "emb_{}.npy", ["train_1", "train_2", "train_3", "val_0"], [2] * 4)
+    write_shards(importer, "meta_{}.parquet", ["train_0", "train_1", "train_2", "val_0"], [2] * 4)
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only directories are compared")
+def test_gap_in_shards_of_several_files_is_refused(importer):
+    write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
+    write_parts(importer, "meta_{}_{}.parquet", ["0", "1"], [3, 3])
+    importer.assert_refused("a shard is missing")

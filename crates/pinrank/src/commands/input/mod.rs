@@ -41,7 +41,7 @@ use self::listing::{ListedFile, NULL_PARTITION_VALUE, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
 use self::mapping::map_file;
 pub use self::order::{check_numeric_order, split_numbers};
-pub use self::shards::{check_shard_numbers, pair_shards_by_name};
+pub use self::shards::{check_shard_numbers, have_consecutive_numbers, pair_shards_by_name};
 use self::table_formats::check_no_descriptors;
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;

@@ -16,26 +16,32 @@ const DATE_PATTERNS: [&str; 3] = [
     r"((?:19|20)\d{6}[-_T ])([0-2]\d)[-_.:]([0-5]\d)(?:[-_.:]([0-5]\d))?(\D)",
 ];
 
-/// Returns the index in `matrices` of the matrix of each of `files`, if their names pair them all.
+/// Returns pairs of indexes into `matrices` and `files`, in the order of `files`, if the names relate
+/// each path of the longer side to one of the other, and leave none unused.
 /// The text after a key can change its order: `news.parquet` precedes `news_archive.parquet`, but
 /// `news_emb.npy` follows `news_archive_emb.npy`.
-pub fn pair_shards_by_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<Vec<usize>> {
+pub fn pair_shards_by_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<Vec<(usize, usize)>> {
     let [matrix_keys, file_keys] = [matrices, files].map(list_text_keys);
-    match_keys(&file_keys, &matrix_keys).or_else(|| {
-        let file_indexes = match_keys(&matrix_keys, &file_keys)?;
-        Some((0..matrices.len()).sorted_by_key(|&index| file_indexes[index]).collect())
-    })
+    if let Some(matrix_indexes) = match_keys(&file_keys, &matrix_keys) {
+        return Some(matrix_indexes.into_iter().zip(0..).collect());
+    }
+    let file_indexes = match_keys(&matrix_keys, &file_keys)?;
+    Some(file_indexes.into_iter().enumerate().sorted_by_key(|pair| pair.1).collect())
 }
 
-/// Returns the index of the longest of `prefixes` of each of `keys`, if each is used once.
+/// Returns the index of the longest of `prefixes` of each of `keys`, if each is used.
 fn match_keys(keys: &[String], prefixes: &[String]) -> Option<Vec<usize>> {
     let prefix_indexes: HashMap<_, _> = prefixes.iter().map(String::as_str).zip(0..).collect();
+    // Beside only `news_archive`, `news` has an empty key. Beside `emb_2`, so has `emb`, but that is
+    // no prefix of the other side's indexes.
+    let has_index = |keys: &[String]| keys.iter().any(|key| key.parse::<u64>().is_ok());
+    let has_parts = keys.len() > prefixes.len() && !(has_index(keys) && has_index(prefixes));
     let indexes = keys.iter().map(|key| {
-        let mut ends = [key.len()].into_iter().chain(key.rmatch_indices('_').map(|(end, _)| end));
-        ends.find_map(|end| prefix_indexes.get(&key[..end]).copied())
+        let ends = [key.len()].into_iter().chain(key.rmatch_indices('_').map(|(end, _)| end));
+        ends.chain(has_parts.then_some(0)).find_map(|end| prefix_indexes.get(&key[..end]).copied())
     });
     let indexes: Vec<_> = indexes.collect::<Option<_>>()?;
-    (indexes.len() == prefixes.len() && indexes.iter().all_unique()).then_some(indexes)
+    (indexes.iter().unique().count() == prefixes.len()).then_some(indexes)
 }
 
 /// Fails if a missing shard pairs a matrix with another file than the one of its own number or name.
@@ -59,6 +65,17 @@ pub fn check_shard_numbers(
         );
     }
     Ok(())
+}
+
+/// Returns whether both sides count from 0, or both from 1, without a gap.
+pub fn have_consecutive_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> bool {
+    let sides = [matrices, files].map(list_number_columns);
+    [0, 1].into_iter().any(|origin| {
+        sides.iter().all(|columns| {
+            (skip_constant_columns(columns).first())
+                .is_some_and(|numbers| izip!(numbers, origin..).all(|(&left, right)| left == right))
+        })
+    })
 }
 
 /// Rewrites 2024-01-30 as 20240130, and likewise for each of [`DATE_PATTERNS`] that all `paths` have.
@@ -106,6 +123,11 @@ fn find_mismatched_shard(
             }
             _ => {}
         }
+        if let Some([left, right]) = align_date_parts(matrices, files, [left, right])
+            && !are_numbered_independently(&left, &right, row_counts)
+        {
+            return izip!(left, right).position(|(left, right)| left != right);
+        }
         // A date may lack its year on one side, so the original names are tried too.
         if let Some([left, right]) = align_composite_keys(&sides[0], &sides[1])
             .or_else(|| align_composite_keys(matrices, files))
@@ -121,6 +143,35 @@ fn find_mismatched_shard(
     let left_gaps = list_gaps(&sides[0], keys[0], row_counts).unwrap_or_default();
     let right_gaps = list_gaps(&sides[1], keys[1], row_counts).unwrap_or_default();
     left_gaps.symmetric_difference(&right_gaps).min().copied()
+}
+
+/// Returns the first varying number of the original names, if one of `normalized_columns` has dates
+/// and the other has days or months, as for 2024-05 beside month=5.
+fn align_date_parts(
+    matrices: &[PathBuf],
+    files: &[PathBuf],
+    normalized_columns: [&[u128]; 2],
+) -> Option<[Vec<u128>; 2]> {
+    let is_date_part = |numbers: &&[u128]| numbers.iter().all(|number| (1..=31).contains(number));
+    let parts = normalized_columns.into_iter().filter(is_date_part).exactly_one().ok()?;
+    let sides = [matrices, files].map(list_number_columns);
+    let [left, right] = sides.each_ref().map(|columns| skip_constant_columns(columns).first());
+    let (left, right) = (left?, right?);
+    // Numbers from 1 are indexes unless the dates begin at 1 too, or share their year or month. An
+    // enclosing directory's numbers show neither.
+    let depth = izip!(&matrices[0], &files[0]).take_while(|(left, right)| left == right).count();
+    let [left_numbers, right_numbers] = [matrices, files]
+        .map(|paths| split_numbers(&paths[0].iter().skip(depth).collect::<PathBuf>()).1);
+    let is_index = is_index_or_offset(parts)
+        && left[0] != right[0]
+        && !left_numbers.iter().any(|number| *number > 1 && right_numbers.contains(number));
+    let has_dates = [&left[..], right] != normalized_columns;
+    (has_dates
+        && !is_index
+        && left.iter().all_unique()
+        && right.iter().all_unique()
+        && have_same_unit(left, right))
+    .then(|| [left.clone(), right.clone()])
 }
 
 /// Returns whether one number names shards with different row counts on the two sides.
@@ -228,12 +279,19 @@ fn find_mismatched_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usize
     {
         return None;
     }
+    // If `val_0` is joined with `val_0`, both sides count `train` from the same number too.
+    let has_equal_origins = izip!(&left, &right).any(|(left, right)| {
+        left == right && left.ends_with(|character: char| character.is_ascii_digit())
+    });
     // One key may abbreviate the other, as `val` does `validation`.
     left.iter().zip(&right).position(|(left, right)| {
         let is_abbreviated = (left.starts_with(right) || right.starts_with(left))
             && !shared_keys.contains(left)
             && !shared_keys.contains(right);
-        !has_one_pattern(&[left, right]) && !is_abbreviated
+        let is_shifted = has_equal_origins
+            && left != right
+            && (shared_keys.contains(left) || shared_keys.contains(right));
+        is_shifted || (!has_one_pattern(&[left, right]) && !is_abbreviated)
     })
 }
 
