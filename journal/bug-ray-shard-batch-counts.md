@@ -18,7 +18,8 @@ has its row count in its context, which derived datasets inherit. `split` ignore
 
 **Open:** With fewer rows than shards, some shards have no batch. Equal counts would need a dropped row, a repeated row or an empty batch,
 whose mean loss is NaN. That case of the third test is expected to fail. Without a `batch_size` each block is a batch, and Ray
-equalizes rows, not blocks.
+equalizes rows, not blocks. A `flat_map` after the split multiplies the extra row, and its output does not show which rows came from
+that one: `test_shards_whose_rows_are_multiplied_have_equal_batch_counts` is expected to fail.
 
 | Option | Rejected by reasoning, because |
 | --- | --- |

@@ -230,6 +230,16 @@ def test_equal_shards_always_have_equal_batch_counts(
     assert len(first_batches) == len(second_batches)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one extra row joins a batch")
+def test_shards_whose_rows_are_multiplied_have_equal_batch_counts(read_partitions, table):
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 25", partitions=1))
+        shards = dataset.split(2, equal=True)
+        shards = [shard.flat_map(lambda row: [{"id": row["id"]}] * 2) for shard in shards]
+        first_batches, second_batches = read_batches_of_shards(shards, 4)
+    assert len(first_batches) == len(second_batches)
+
+
 def test_transformed_shard_keeps_its_rows(read_partitions, table):
     def read_batches(dataset, batch_size, **options):
         batches = dataset.iter_batches(batch_size=batch_size, **options)
