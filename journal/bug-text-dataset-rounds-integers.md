@@ -12,3 +12,7 @@ are still read as every pyarrow reader reads them.
 **Test.** `test_integer_of_a_later_text_file_is_not_rounded`.
 
 **Cost.** Such integers are refused even if a float holds them exactly, as in pyarrow's cast of a Parquet file.
+
+**Missed at first.** Another independent model showed the same rounding if the column is null in the later file's first block, or if
+the scanner renames it. Both are refused: `test_late_or_renamed_json_integer_is_not_rounded`. After a first block of nulls, so is a
+real float of 2^53 or more.

@@ -5,6 +5,8 @@ nulls, drops one that the schema lacks, and casts the others to the schema's typ
 """
 
 import io
+import json
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +20,7 @@ from .errors import InvalidArgumentError
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())
 _BYTE_TYPES = (*_STRING_TYPES, pa.binary(), pa.large_binary(), pa.binary_view())
 _JSON_CHUNK_BYTES = 16 << 20
+_JSON_ROW_START = re.compile("{")
 
 
 def open_dataset(source: ds.Dataset | ds.Scanner, fill_omitted: bool) -> pa.RecordBatchReader:
@@ -73,6 +76,11 @@ def _scan_fragments(
     input_names = set(projected_names if is_selection else dataset_types)
     explicit_names, checked_file = None, None
     for batch, fragment in scanner.scan_batches():
+        if _is_json(fragment) and fragment.filesystem is None and fragment.buffer is None:
+            raise InvalidArgumentError(
+                "a JSON fragment of data is a file object, which pyarrow reads only once, so its "
+                "keys cannot be checked. Pass a path or a pyarrow.Buffer to make_fragment"
+            )
         file_types = _get_column_types(fragment.physical_schema)
         partition_keys = ds.get_partition_keys(fragment.partition_expression)
         if explicit_names is None:
@@ -119,7 +127,9 @@ def _check_json_keys(
     schema = pa.schema(field for field in schema if field.name in input_names & first_names)
     if not (reads_all_columns or omitted_names or any(map(_has_struct, schema.types))):
         return
-    for field in _read_json_fields(fragment, schema):
+    for field in _read_json_fields(
+        fragment, schema, omitted_names | (input_names - explicit_names)
+    ):
         if field.name in schema.names:
             is_dropped = field.name not in explicit_names and not _is_exact_cast(
                 field.type, schema.field(field.name).type, is_text=True
@@ -141,7 +151,9 @@ def _has_struct(data_type: pa.DataType) -> bool:
     )
 
 
-def _read_json_fields(fragment: Any, schema: pa.Schema) -> Iterator[pa.Field]:
+def _read_json_fields(
+    fragment: Any, schema: pa.Schema, checked_names: set[str]
+) -> Iterator[pa.Field]:
     """Yield the fields of `schema`, extended with the other keys, for each chunk of a JSON file."""
     parse_options = pyarrow.json.ParseOptions(schema, newlines_in_values=True)
     filesystem = fragment.filesystem
@@ -153,9 +165,26 @@ def _read_json_fields(fragment: Any, schema: pa.Schema) -> Iterator[pa.Field]:
             chunk += file.readline()
             while file.peek(1)[:1] not in (b"{", b""):
                 chunk += file.readline()
-            read_options = pyarrow.json.ReadOptions(use_threads=False, block_size=len(chunk))
-            rows = pyarrow.json.read_json(pa.BufferReader(chunk), read_options, parse_options)
-            yield from rows.schema
+            try:
+                yield from _infer_json_schema(chunk, parse_options)
+            except pa.ArrowInvalid:
+                # A key that the scanner ignores may have values of several types.
+                yield from _infer_json_schema(_select_values(chunk, checked_names), parse_options)
+
+
+def _infer_json_schema(chunk: bytes | bytearray, options: pyarrow.json.ParseOptions) -> pa.Schema:
+    read_options = pyarrow.json.ReadOptions(use_threads=False, block_size=len(chunk))
+    return pyarrow.json.read_json(pa.BufferReader(chunk), read_options, options).schema
+
+
+def _select_values(chunk: bytearray, names: set[str]) -> bytes:
+    """Return the JSON rows of `chunk`, with null for each key that is not in `names`."""
+    text, decoder = chunk.decode(errors="replace"), json.JSONDecoder()
+    lines, offset = [], 0
+    while row_start := _JSON_ROW_START.search(text, offset):
+        row, offset = decoder.raw_decode(text, row_start.start())
+        lines.append(json.dumps({name: row[name] if name in names else None for name in row}))
+    return "\n".join(lines).encode()
 
 
 def _get_column_types(schema: pa.Schema | pa.StructType) -> dict[str, pa.DataType]:
@@ -194,13 +223,11 @@ def _is_read_exactly(
     source = fragment.physical_schema.field(name).type
     # Text is parsed as the dataset's type, whatever type the file alone would suggest.
     is_text = isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
-    if (
-        is_text
-        and not is_explicit
-        and name in batch.schema.names
-        and _may_be_rounded(batch[name], source)
-    ):
-        return False
+    if is_text and not is_explicit:
+        # A scanner does not expose the new name of a renamed column.
+        columns = [batch[name]] if name in batch.schema.names else batch.columns
+        if any(column.type == target and _may_be_rounded(column, source) for column in columns):
+            return False
     is_complete = fill_omitted or not _lacks_struct_field(source, target, is_text)
     if is_complete and (is_explicit or _is_exact_cast(source, target, is_text)):
         return True
@@ -208,7 +235,7 @@ def _is_read_exactly(
 
 
 def _may_be_rounded(values: pa.Array, source: pa.DataType) -> bool:
-    """Return whether `values` has a float of 2^53 or more where `source` has an integer type."""
+    """Return whether `values` has a float of 2^53 or more where `source` may have integers."""
     if pa.types.is_struct(values.type) and pa.types.is_struct(source):
         fields = _get_column_types(source)
         names = set(fields) & set(_get_column_types(values.type))
@@ -217,7 +244,7 @@ def _may_be_rounded(values: pa.Array, source: pa.DataType) -> bool:
         return _may_be_rounded(values.flatten(), source.value_type)
     return bool(
         pa.types.is_floating(values.type)
-        and pa.types.is_integer(source)
+        and (pa.types.is_integer(source) or pa.types.is_null(source))
         and pc.any(pc.greater_equal(pc.abs(values), 2.0**53)).as_py()
     )
 

@@ -186,6 +186,16 @@ def test_late_key_of_a_json_file_is_not_dropped(tmp_path, store_rows, name, inde
     assert rows["rights"].to_pylist() == [None] * 19 + ["revoked"]
 
 
+@pytest.mark.parametrize("indent", [None, 1])
+def test_unselected_json_key_may_have_several_types(tmp_path, store_rows, indent):
+    columns = ["id", "embedding", "tags"]
+    feed = create_json_feed(tmp_path / "0.json", {"caption": 7, "tags": [{"score": 1}]}, indent)
+    with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'tags'"):
+        store_rows(feed.scanner(columns=columns))
+    feed = create_json_feed(tmp_path / "1.json", {"caption": 7}, indent)
+    assert store_rows(feed.scanner(columns=columns)).num_rows == 20
+
+
 def test_late_json_field_is_refused_only_in_a_selected_column(tmp_path, store_rows):
     last_values = {"rights": "revoked", "tags": [{"label": "sea", "score": 1}]}
     feed = create_json_feed(tmp_path / "0.json", last_values)
@@ -212,3 +222,29 @@ def test_integer_of_a_later_text_file_is_not_rounded(tmp_path, file_format, temp
     assert read_rows(2**53 - 1).num_rows == 2
     with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
         read_rows(-(2**53) - 1)
+
+
+@pytest.mark.parametrize(("null_count", "name"), [(20, "value"), (0, "renamed")])
+def test_late_or_renamed_json_integer_is_not_rounded(tmp_path, null_count, name):
+    def read_rows(number):
+        (tmp_path / "0").write_text('{"value": 0.5}\n')
+        (tmp_path / "1").write_text('{"value": null}\n' * null_count + f'{{"value": {number}}}\n')
+        file_format = ds.JsonFileFormat(read_options=pyarrow.json.ReadOptions(block_size=64))
+        scanner = ds.dataset(tmp_path, format=file_format).scanner({name: ds.field("value")})
+        return open_dataset(scanner, False).read_all()
+
+    assert read_rows(2**53 - 1)[name][-1].as_py() == 2**53 - 1
+    with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
+        read_rows(2**53 + 1)
+
+
+def test_json_fragment_of_a_file_object_is_refused_with_its_remedy():
+    def read_rows(source):
+        file_format, schema = ds.JsonFileFormat(), pa.schema({"id": pa.int64()})
+        dataset = ds.FileSystemDataset([file_format.make_fragment(source)], schema, file_format)
+        return open_dataset(dataset, False).read_all()
+
+    buffer = pa.py_buffer(b'{"id": 1}\n')
+    with pytest.raises(pinrank.InvalidArgumentError, match="Pass a path or a pyarrow"):
+        read_rows(pa.BufferReader(buffer))
+    assert read_rows(buffer).to_pylist() == [{"id": 1}]
