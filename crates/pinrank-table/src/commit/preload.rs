@@ -128,11 +128,6 @@ impl TableWriter {
             Mutation::Merge(_) | Mutation::Update { .. } => {
                 self.check_copy_capacity(snapshot, entry).await?
             }
-            Mutation::Restore { version } => {
-                self.check_copy_capacity(snapshot, entry).await.map_err(|error| {
-                    error.with_context(format_args!("tag version {version} to restore it later"))
-                })?
-            }
             _ => {}
         }
         let readiness = match mutation {
@@ -160,7 +155,7 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Checks a restore, or an update that copies rows. Replaced rows count unless compaction drops them.
+    /// Checks an update that copies its rows. Replaced rows count unless compaction drops them.
     async fn check_copy_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
         let count_rows = |segments: &[SegmentRef]| -> u64 {
             segments.iter().map(|segment| u64::from(segment.row_count)).sum()
