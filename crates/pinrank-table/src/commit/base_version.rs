@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{BlobHandle, Error, FileId, Predicate, Result};
+use pinrank_core::{BlobHandle, Error, FileId, Predicate, Result, TableSchema};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
@@ -273,6 +273,22 @@ impl BaseVersion {
             self.pin.snapshot().id.version
         ))
     }
+}
+
+/// Returns `base` with the columns of `current` that `predicate` reads and whose names `base` lacks,
+/// or `None` if it lacks none.
+pub(super) fn add_missing_columns(
+    base: &TableSchema,
+    current: &TableSchema,
+    predicate: &Predicate,
+) -> Result<Option<TableSchema>> {
+    let fields = predicate.columns().iter().map(|&column| current.arrow_schema().field(column));
+    let missing_fields = Vec::from_iter(
+        fields
+            .filter(|field| base.arrow_schema().column_with_name(field.name()).is_none())
+            .cloned(),
+    );
+    (!missing_fields.is_empty()).then(|| base.add_columns(&missing_fields)).transpose()
 }
 
 /// Returns the index of the partition of `id`.

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::STALE_COUNT_TO_EXCLUDE_WRITES;
 use super::barred::BarredIds;
-use super::base_version::{BaseVersion, RowSet};
+use super::base_version::{BaseVersion, RowSet, add_missing_columns};
 use super::equal_values::find_equal_rows;
 use super::fence::FenceConditions;
 use super::matches::RowMatches;
@@ -20,7 +20,7 @@ use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
-use super::validation::{extend_schema, has_large_values, is_extension};
+use super::validation::{extend_schema, has_large_values};
 use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
@@ -418,8 +418,8 @@ impl Change {
         let (snapshot, mut all_matches) = (pin.snapshot().clone(), Vec::new());
         if let [Part { matches, .. }] = &self.parts[..]
             && let Some(predicate) = matches.get_predicate()
-            && predicate.columns().last() >= Some(&snapshot.schema.stored_schema().fields().len())
-            && is_extension(&self.schema, &snapshot.schema)
+            && let Some(schema) = add_missing_columns(&snapshot.schema, &self.schema, predicate)?
+            && let Some(predicate) = matches.repeat_selection(&schema)?.get_predicate()
         {
             let rows = RowSet::from_later_predicate(
                 &snapshot,
