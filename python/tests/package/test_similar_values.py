@@ -41,3 +41,15 @@ def test_write_of_a_similar_value_is_no_repeat(client, table_name, row_pair):
     assert table.upsert(row_pair[0], request_id="edit") == acknowledgment
     with pytest.raises(pinrank.AlreadyExistsError):
         table.upsert(row_pair[1], request_id="edit")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an update's hash sorts every JSON object"
+)
+def test_update_with_a_reordered_map_is_no_repeat(client, table_name):
+    maps = pa.array([None], pa.map_(pa.string(), pa.int8()))
+    rows = create_rows(np.arange(1), np.ones((1, 1)), value=maps)
+    table = client.create_table(table_name, rows, vector_column="embedding")
+    table.update({"value": {"a": 1, "b": 2}}, ids=[0], request_id="edit")
+    with pytest.raises(pinrank.AlreadyExistsError):
+        table.update({"value": {"b": 2, "a": 1}}, ids=[0], request_id="edit")
