@@ -248,3 +248,17 @@ async fn a_corrected_create_reuses_its_request_id_after_the_secret_is_replaced()
     cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
     cluster.add_node(0).await.create_table(&create_rows(0..1, 0), Some("a")).await.unwrap();
 }
+
+/// A known issue: a takedown does not wait for the value key, so only the secret keys its record.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeat was not recognized")]
+async fn a_repeat_of_a_write_without_a_cached_value_key_is_acknowledged_after_a_replaced_secret() {
+    let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let write = Write::TakeDown(vec![1]);
+    let first = node.try_commit(&write, Some("a")).await.unwrap();
+    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    let repeat = cluster.add_node(0).await.try_commit(&write, Some("a")).await;
+    let repeat = repeat.map_err(|error| error.code);
+    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
+    assert_eq!(repeat, Ok(first));
+}
