@@ -199,7 +199,10 @@ impl SegmentFiles {
         let path = self.get_path(kind, ".partial");
         let file = self.change_directory(|| File::create_new(&path))?;
         let write = || {
-            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+            let mut writer = BufWriter::with_capacity(
+                WRITE_BUFFER_BYTES,
+                SpaceCheckedFile { file, files: self },
+            );
             let trailer = (self.format_identity(schema), write_body(&mut writer)?);
             let trailer = postcard::to_stdvec(&trailer).map_err(Error::internal)?;
             let footer = [trailer.len() as u32, compute_checksum(&trailer)].map(u32::to_le_bytes);
@@ -312,6 +315,23 @@ impl SegmentFiles {
             schema.dimension(),
             schema.metric()
         )
+    }
+}
+
+/// Checks the disk space before each write, because a file can be far larger than expected.
+struct SpaceCheckedFile<'a> {
+    file: File,
+    files: &'a SegmentFiles,
+}
+
+impl Write for SpaceCheckedFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.files.check_disk_space(bytes.len()).map_err(std::io::Error::other)?;
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.file.flush()
     }
 }
 
@@ -478,5 +498,23 @@ pub(super) mod tests {
         let fail = |_: &mut dyn Write| Err::<(), _>(Error::unavailable("no space left on device"));
         assert!(files.write_file(FileKind::Rows, &schema, 0, fail).is_err());
         assert_eq!(count_files(&directory), 0);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn write_fails_once_the_available_space_is_used() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("link");
+        std::os::unix::fs::symlink(directory.path(), &path).unwrap();
+        let local_files =
+            LocalFiles::open(LocalDirectory { path: path.clone(), reserved_bytes: 0 });
+        let files = local_files.unwrap().get_files(FileId([1; 16]));
+        let outcome = files.write_file(FileKind::Rows, &create_schema(Metric::Dot), 1, |writer| {
+            // That file system reports no free space.
+            fs::remove_file(&path).unwrap();
+            std::os::unix::fs::symlink("/proc", &path).unwrap();
+            writer.write_all(&vec![0; 2 * WRITE_BUFFER_BYTES]).map_err(Error::unavailable)
+        });
+        assert!(outcome.unwrap_err().message.contains("the disk is full"));
     }
 }

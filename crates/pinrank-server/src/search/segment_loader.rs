@@ -142,7 +142,18 @@ impl SegmentLoader {
             // This fails only if the file is damaged.
             create_from_file(id_index, rows).ok()
         };
-        let loaded = match run_load_step(promotion, move || Ok(load_from_file())).await? {
+        let load_from_file = move || Ok(load_from_file());
+        let had_row_file = self.local_files.as_ref().is_some_and(|files| files.has_row_file(id));
+        let mut loaded = run_load_step(promotion, load_from_file.clone()).await?;
+        // The row file was unusable, and the caller may have freed no memory because it existed.
+        if loaded.is_none()
+            && had_row_file
+            && !is_quick_to_load(&source.segment)
+            && self.prepare_row_file(source, promotion).await.is_ok()
+        {
+            loaded = run_load_step(promotion, load_from_file).await?;
+        }
+        let loaded = match loaded {
             Some(loaded) => loaded,
             None => {
                 let segment = source.segment;
