@@ -3,6 +3,7 @@
 //! A checksum covers only an entry that is returned with its value. It does not reveal a lost key,
 //! the lost newest record of a key, or a damaged revision. See journal/bug-damaged-running-etcd-member.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -126,13 +127,8 @@ impl EndpointPool {
         let Endpoint { address, backend, .. } = &self.endpoints[index];
         let voters = timeout(ATTEMPT_TIMEOUT, backend.list_voter_urls()).await;
         let voters = voters.map_err(Error::unavailable)??;
-        let is_other_endpoint = |url: &String| {
-            let authority = url.split('/').nth(2);
-            let mut others = self.endpoints.iter().filter(|other| other.address != *address);
-            others.any(|other| authority == Some(&other.address))
-        };
-        let remaining_voters = voters.iter().filter(|urls| !urls.iter().any(is_other_endpoint));
-        Ok(remaining_voters.count().max(1) <= voters.len() / 2)
+        let addresses = Vec::from_iter(self.endpoints.iter().map(|other| other.address.as_str()));
+        Ok(count_remaining_voters(&voters, &addresses, address).max(1) <= voters.len() / 2)
     }
 
     /// Compares the `results` of endpoint `index` with another endpoint's. With `is_required`, it also
@@ -247,6 +243,21 @@ fn list_reads<'a>(request: &Request, response: &'a Response) -> Vec<(RangeQuery,
     reads
 }
 
+/// Returns the number of voters, given by their client URLs, that are not identified by one of
+/// `addresses` other than `own_address`. A URL that several voters advertise, such as that of a load
+/// balancer, identifies none.
+fn count_remaining_voters(voters: &[Vec<String>], addresses: &[&str], own_address: &str) -> usize {
+    let find_voter = |address: &str| {
+        let is_advertised = |url: &String| url.split('/').nth(2) == Some(address);
+        let mut indexes =
+            (0..voters.len()).filter(|&index| voters[index].iter().any(is_advertised));
+        indexes.next().filter(|_| indexes.next().is_none())
+    };
+    let indexes = addresses.iter().filter_map(|address| find_voter(address));
+    let other_indexes = indexes.filter(|&index| Some(index) != find_voter(own_address));
+    voters.len() - BTreeSet::from_iter(other_indexes).len()
+}
+
 fn may_change_keys(operation: &Operation) -> bool {
     match operation {
         Operation::Get(_) => false,
@@ -261,4 +272,26 @@ fn has_same_records(result: &RangeResult, other: &RangeResult) -> bool {
     }
     result.key_count == other.key_count
         && result.entries.iter().map(get_record_id).eq(other.entries.iter().map(get_record_id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endpoint_identifies_a_voter_only_if_no_other_voter_advertises_it() {
+        for (hosts, addresses, expected) in [
+            (["a", "b", "c"], vec!["a", "b", "c"], 1),
+            (["a", "b", "c"], vec!["a", "b", "outdated"], 2),
+            (["a shared", "b shared", "c shared"], vec!["a", "b", "c", "shared"], 1),
+            (["shared", "shared", "shared"], vec!["unlisted", "shared"], 3),
+            (["a shared", "b shared", "c shared"], vec!["a", "shared"], 3),
+            (["a alias", "b", "c"], vec!["a", "alias", "b"], 2),
+        ] {
+            let format_urls =
+                |hosts: &str| hosts.split(' ').map(|host| format!("http://{host}")).collect();
+            let actual = count_remaining_voters(&hosts.map(format_urls), &addresses, addresses[0]);
+            assert_eq!(actual, expected, "{hosts:?} {addresses:?}");
+        }
+    }
 }
