@@ -9,10 +9,10 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use prost::Message;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http;
 use tonic::server::Grpc;
+use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::{Service, service_fn};
 
@@ -81,7 +81,12 @@ impl CatalogService {
             }
             wire::LEASE_GRANT_PATH => self.serve_call(request, decode_grant, encode_lease).await,
             wire::LEASE_KEEP_ALIVE_PATH => {
-                self.serve_call(request, decode_lease(Request::RenewLease), encode_lease).await
+                let handler = service_fn(|request| async {
+                    let wire::LeaseRequest { id } = read_first_message(request).await?;
+                    let reply = self.backend.call(&Request::RenewLease(CatalogLeaseId(id))).await?;
+                    Ok::<_, Status>(tonic::Response::new(encode_lease(reply)))
+                });
+                Grpc::new(ProstCodec::default()).client_streaming(handler, request).await
             }
             wire::LEASE_TIME_TO_LIVE_PATH => {
                 self.serve_call(request, decode_lease(Request::GetLeaseTtl), encode_lease).await
@@ -90,10 +95,11 @@ impl CatalogService {
                 self.serve_call(request, decode_lease(Request::RevokeLease), drop).await
             }
             wire::WATCH_PATH => {
-                let handler = service_fn(|request: tonic::Request<wire::WatchRequest>| {
-                    self.open_watch(request.into_inner().create).map_ok(tonic::Response::new)
+                let handler = service_fn(|request| async {
+                    let wire::WatchRequest { create } = read_first_message(request).await?;
+                    self.open_watch(create).await.map(tonic::Response::new)
                 });
-                Grpc::new(ProstCodec::default()).server_streaming(handler, request).await
+                Grpc::new(ProstCodec::default()).streaming(handler, request).await
             }
             path => Status::unimplemented(format!("unsupported method {path}")).into_http(),
         }
@@ -160,6 +166,17 @@ impl Service<HttpRequest> for CatalogService {
     fn call(&mut self, request: HttpRequest) -> Self::Future {
         self.clone().route_request(request).map(Ok).boxed()
     }
+}
+
+/// A client keeps its request stream open while it waits for responses. The rest of the stream is read
+/// in the background, because HTTP/2 limits the streams that a server may reset.
+async fn read_first_message<T: Send + 'static>(
+    request: tonic::Request<Streaming<T>>,
+) -> Result<T, Status> {
+    let mut messages = request.into_inner();
+    let message = messages.message().await?;
+    tokio::spawn(async move { messages.trailers().await });
+    message.ok_or_else(|| Status::invalid_argument("the request stream has no message"))
 }
 
 async fn serve_unary<Input, Output, Reply>(

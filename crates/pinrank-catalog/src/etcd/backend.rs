@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::channel::mpsc::{self, UnboundedSender};
 use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -98,6 +99,35 @@ impl EtcdBackend {
         Ok(grpc.unary(request, path, ProstCodec::default()).await?.into_inner())
     }
 
+    /// Sends `request` on a bidirectional stream, whose request side ends when the returned sender is
+    /// dropped. etcd's gRPC proxy sends no response after that.
+    async fn open_stream<Input: Message + 'static, Reply: Message + Default + 'static>(
+        &self,
+        path: &'static str,
+        request: tonic::Request<Input>,
+    ) -> Result<(UnboundedSender<Input>, Streaming<Reply>), Status> {
+        let (sender, receiver) = mpsc::unbounded();
+        let request = request.map(|message| stream::iter([message]).chain(receiver));
+        let mut grpc = self.wait_until_ready().await?;
+        let path = PathAndQuery::from_static(path);
+        Ok((sender, grpc.streaming(request, path, ProstCodec::default()).await?.into_inner()))
+    }
+
+    async fn send_keep_alive(&self, id: i64) -> CallResult<wire::LeaseResponse> {
+        let token = self.get_token().await?;
+        let request = create_request(wire::LeaseRequest { id }, token.clone());
+        let exchange = async {
+            let (sender, mut replies) =
+                self.open_stream(wire::LEASE_KEEP_ALIVE_PATH, request).await?;
+            let reply = replies.message().await?;
+            // etcd counts a stream as failed if it is dropped before its end.
+            drop(sender);
+            drop(replies.trailers().await);
+            reply.ok_or_else(|| Status::unavailable("the keep-alive stream ended without a reply"))
+        };
+        exchange.await.map_err(|status| self.convert_failure(status, token))
+    }
+
     async fn send_authenticated<Reply: Message + Default + 'static>(
         &self,
         path: &'static str,
@@ -179,21 +209,17 @@ impl EtcdBackend {
         };
         token.parse().map_err(|_| CallError::NotApplied("the token is not ASCII".into()))
     }
+}
 
-    /// etcd reports an ended lease as a TTL below `min_live_ttl_seconds`, not as an error.
-    async fn query_lease(
-        &self,
-        path: &'static str,
-        lease: CatalogLeaseId,
-        min_live_ttl_seconds: i64,
-    ) -> CallResult<Response> {
-        let reply: wire::LeaseResponse =
-            self.send_authenticated(path, wire::LeaseRequest { id: lease.0 }).await?;
-        if reply.ttl_seconds < min_live_ttl_seconds {
-            return Err(CallError::LeaseNotFound);
-        }
-        Ok(Response::Lease(reply.into()))
+/// etcd reports an ended lease as a TTL below `min_live_ttl_seconds`, not as an error.
+fn convert_lease_reply(
+    reply: wire::LeaseResponse,
+    min_live_ttl_seconds: i64,
+) -> CallResult<Response> {
+    if reply.ttl_seconds < min_live_ttl_seconds {
+        return Err(CallError::LeaseNotFound);
     }
+    Ok(Response::Lease(reply.into()))
 }
 
 #[async_trait]
@@ -216,9 +242,12 @@ impl Backend for EtcdBackend {
                 let reply = self.send_authenticated(wire::LEASE_GRANT_PATH, message).await;
                 reply.map(|reply: wire::LeaseResponse| Response::Lease(reply.into()))
             }
-            Request::RenewLease(id) => self.query_lease(wire::LEASE_KEEP_ALIVE_PATH, id, 1).await,
-            Request::GetLeaseTtl(id) => {
-                self.query_lease(wire::LEASE_TIME_TO_LIVE_PATH, id, 0).await
+            Request::RenewLease(CatalogLeaseId(id)) => {
+                convert_lease_reply(self.send_keep_alive(id).await?, 1)
+            }
+            Request::GetLeaseTtl(CatalogLeaseId(id)) => {
+                let (path, message) = (wire::LEASE_TIME_TO_LIVE_PATH, wire::LeaseRequest { id });
+                convert_lease_reply(self.send_authenticated(path, message).await?, 0)
             }
             Request::RevokeLease(CatalogLeaseId(id)) => self
                 .send_authenticated(wire::LEASE_REVOKE_PATH, wire::LeaseRequest { id })
@@ -234,13 +263,10 @@ impl Backend for EtcdBackend {
     async fn watch(&self, range: &KeyRange, start_revision: Revision) -> CallResult<WatchStream> {
         let (key, range_end) = range.to_wire();
         let create = wire::WatchCreateRequest { key, range_end, start_revision };
-        // etcd keeps sending events after the request stream has ended.
         let request = create_request(wire::WatchRequest { create }, self.get_token().await?);
-        let path = PathAndQuery::from_static(wire::WATCH_PATH);
-        let mut grpc = self.wait_until_ready().await?;
-        let responses = grpc.server_streaming(request, path, ProstCodec::default()).await?;
-        let updates = stream::unfold(responses.into_inner(), |mut responses| async move {
-            Some((receive_update(&mut responses).await?, responses))
+        let call = self.open_stream(wire::WATCH_PATH, request).await?;
+        let updates = stream::unfold(call, |(sender, mut responses)| async move {
+            Some((receive_update(&mut responses).await?, (sender, responses)))
         });
         Ok(updates.boxed())
     }

@@ -4,10 +4,12 @@ use std::net::{SocketAddr, TcpListener};
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures::StreamExt;
 use pinrank_catalog::*;
 use pinrank_core::ErrorCode;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::runtime::Builder;
+use tokio::time::timeout;
 
 use crate::embedded::open_directory;
 use crate::servers::*;
@@ -23,6 +25,39 @@ async fn restore_snapshot(cluster: &mut EtcdCluster) {
     let output = Command::new("etcdutl").current_dir(directory).args(arguments).output().await;
     assert!(output.unwrap().status.success());
     cluster.restart_member(0).await;
+}
+
+/// Returns the proxy's process, and the configuration of its clients.
+fn start_proxy(cluster: &EtcdCluster) -> (Child, CatalogConfig) {
+    let endpoint: SocketAddr = cluster.config.endpoints[0].parse().unwrap();
+    let address = TcpListener::bind((endpoint.ip(), 0)).unwrap().local_addr().unwrap();
+    let proxy = Command::new("etcd")
+        .current_dir(&cluster.directory)
+        .args(["grpc-proxy", "start"])
+        .args([format!("--endpoints={endpoint}"), format!("--listen-addr={address}")])
+        // The proxy connects to this address, and exits if that fails for 5 s.
+        .arg(format!("--advertise-client-url={address}"))
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    (proxy, CatalogConfig { endpoints: vec![address.to_string()], ..cluster.config.clone() })
+}
+
+#[tokio::test]
+async fn renewals_and_watch_events_pass_a_proxy() {
+    let Some(cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    let writer = cluster.connect_client().await;
+    let (_proxy, config) = start_proxy(&cluster);
+    let catalog = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
+    let lease = catalog.grant_lease(Duration::from_secs(600)).await.unwrap();
+    let mut updates = catalog.watch("key", 1);
+    for index in 0..10 {
+        writer.put("key", index.to_string()).await.unwrap();
+        let update = timeout(Duration::from_secs(30), updates.next()).await.expect("no event");
+        assert!(matches!(update, Some(WatchUpdate::Events(events)) if events.len() == 1));
+        catalog.renew_lease(lease).await.unwrap();
+    }
 }
 
 #[test]
@@ -42,21 +77,8 @@ fn check_paused_node(member_ttl: Duration, min_pause_duration: Duration) {
     let _context = runtime.enter();
     let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };
     let writer = runtime.block_on(cluster.connect_client());
-    let endpoint: SocketAddr = cluster.config.endpoints[0].parse().unwrap();
-    let address = TcpListener::bind((endpoint.ip(), 0)).unwrap().local_addr().unwrap();
-    let _proxy = Command::new("etcd")
-        .current_dir(&cluster.directory)
-        .args(["grpc-proxy", "start"])
-        .args([format!("--endpoints={endpoint}"), format!("--listen-addr={address}")])
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    let config = CatalogConfig {
-        endpoints: vec![address.to_string()],
-        member_ttl,
-        ..cluster.config.clone()
-    };
+    let (_proxy, config) = start_proxy(&cluster);
+    let config = CatalogConfig { member_ttl, ..config };
     let connect_to_proxy = || retry_until_ok(async || Catalog::connect(config.clone()).await);
     let catalog = node_runtime.block_on(connect_to_proxy());
     let directory = tempfile::tempdir().unwrap();
