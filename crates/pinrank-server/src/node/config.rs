@@ -7,6 +7,7 @@ use std::time::Duration;
 use pinrank_catalog::{CatalogConfig, Roles};
 use pinrank_core::api::Retention;
 use pinrank_core::{Error, Result, TokenId};
+use pinrank_index::Kernel;
 use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StorageConfig;
 
@@ -58,8 +59,12 @@ pub struct TlsPaths {
 }
 
 impl NodeConfig {
-    /// Refuses settings that would expose tokens or advertise an unreachable address.
+    /// Refuses settings that would expose tokens or advertise an unreachable address, and a scan kernel
+    /// that this CPU lacks.
     pub fn validate(&self) -> Result<()> {
+        if self.roles.search {
+            Kernel::from_environment()?;
+        }
         let exposed_address = [self.listen_address, self.http_address]
             .into_iter()
             .find(|address| !address.ip().is_loopback());

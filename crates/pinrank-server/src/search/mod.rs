@@ -50,7 +50,6 @@ use std::sync::Arc;
 use pinrank_catalog::Membership;
 use pinrank_core::Result;
 use pinrank_core::blocking::run_blocking;
-use pinrank_index::Kernel;
 use pinrank_rpc::Router;
 use pinrank_storage::{CacheKind, FileCache, Storage};
 use pinrank_table::Tables;
@@ -91,14 +90,12 @@ pub struct SearchNode {
 
 impl SearchNode {
     /// Starts the scan threads, and begins to load the segments that the local node owns.
-    /// Fails if the environment selects a scan kernel that this CPU lacks.
     pub async fn start(
         tables: Tables,
         storage: Storage,
         membership: Membership,
         config: SearchConfig,
     ) -> Result<Self> {
-        Kernel::from_environment()?;
         let config = SearchConfig { thread_count: config.thread_count.max(1), ..config };
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
         let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);

@@ -59,6 +59,7 @@ async fn an_invalid_configuration_is_refused_before_anything_changes() -> Result
         (&[dangling_link.as_str()], None, "dangling symbolic link"),
         (&["--host=unlisted"], None, "unlisted:7400 is not in hosts"),
         (&["--", "--replicas=0"], None, "--replicas"),
+        (&[], Some(("PINRANK_KERNEL", "unknown")), "PINRANK_KERNEL"),
         (&[], Some(("ETCD_LOG_OUTPUTS", "/nonexistent/etcd.log")), "ETCD_LOG_OUTPUTS"),
         (&[], Some(("ETCD_AUTO_COMPACTION_RETENTION", "1day")), "1day"),
         (&[], Some(("ETCD_CIPHER_SUITES", "TLS_UNKNOWN")), "TLS_UNKNOWN"),
