@@ -180,3 +180,59 @@ def test_merges_are_refused_once_they_fill_a_node_that_cannot_write_files(client
     with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
         fill_node()
     merge_captions(25_000, 26_000, 2000)
+
+
+def create_caption_table(client):
+    rows = generate_rows(0, 26_000) | {"caption": [""] * 26_000}
+    return client.create_table("photos", rows, vector_column="embedding")
+
+
+def merge_long_captions(table, row_count):
+    return table.merge({"id": np.arange(row_count), "caption": ["c" * 3000] * row_count})
+
+
+def test_first_merge_that_exceeds_memory_and_disk_space_is_refused(client, tmp_path):
+    [directory] = tmp_path.rglob("search")
+    directory.rmdir()
+    table, query = create_caption_table(client), generate_rows(0, 8)["embedding"][7]
+    with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+        merge_long_captions(table, 26_000)
+    assert find_best_id(table, query) == 7
+    merge_long_captions(table, 1100)
+
+
+def test_merge_that_exceeds_only_memory_is_accepted(client):
+    table, query = create_caption_table(client), generate_rows(0, 8)["embedding"][7]
+    assert merge_long_captions(table, 26_000).row_count == 26_000
+    assert find_best_id(table, query) == 7
+
+
+def test_merge_check_ignores_a_search_group_without_live_nodes(tmp_path):
+    with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=2) as cluster:
+        (tmp_path / "cluster/node-0/search").rmdir()
+        client = pinrank.connect(cluster.urls[0], cluster.token)
+        table = create_caption_table(client)
+        cluster.kill_node(1)
+        oversized_rows = generate_rows(26_000, 110_000)
+
+        def is_group_ignored():
+            with pytest.raises((pinrank.UnavailableError, pinrank.InvalidArgumentError)) as error:
+                table.upsert(oversized_rows)
+            return error.type is pinrank.InvalidArgumentError
+
+        wait_until(is_group_ignored)
+        with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+            merge_long_captions(table, 26_000)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the check of an upsert assumes free disk space until a move to a file has failed",
+)
+def test_first_upsert_that_exceeds_memory_and_disk_space_is_refused(client, tmp_path):
+    [directory] = tmp_path.rglob("search")
+    directory.rmdir()
+    table = create_caption_table(client)
+    with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+        table.upsert(generate_rows(26_000, 26_000) | {"caption": ["c" * 3000] * 26_000})

@@ -114,15 +114,8 @@ impl SearchCluster {
         table: ProposedTable<'_>,
     ) -> Result<Vec<GroupCheck>> {
         let ProposedTable { table_id, schema, retained, added } = table;
-        let is_live = |group: &&Group| {
-            group.members.keys().any(|&node_id| routes.find_index(node_id).is_some())
-        };
-        let mut groups = Vec::from_iter(&assignment.groups);
-        if groups.iter().any(is_live) {
-            groups.retain(is_live);
-        }
         let (mut checks, budgets) = (Vec::new(), OnceCell::new());
-        for group in groups {
+        for group in list_live_groups(routes, assignment) {
             let mut shares = BTreeMap::<NodeId, Vec<SegmentRef>>::new();
             for &segment in retained.iter().chain(added) {
                 shares.entry(group.get_owner(segment.shard)).or_default().push(segment);
@@ -160,12 +153,13 @@ impl SearchCluster {
         Ok(checks)
     }
 
-    /// Refuses patch values if every group has a node that reports a full disk and too little memory.
-    /// Any other node can move them to files, so a silent one refuses nothing.
+    /// Refuses patch values if every live group has a node that reports too little disk space and memory
+    /// for the growth from `previous` to `segments`. A silent node refuses nothing.
     pub(super) async fn check_full_disks(
         &self,
         table_id: TableId,
         schema: &TableSchema,
+        previous: &[SegmentRef],
         segments: &[SegmentRef],
         patched_shards: &[ShardId],
     ) -> Result<()> {
@@ -175,18 +169,30 @@ impl SearchCluster {
         let check_group = |group: &Group| {
             let refusal = routes.nodes.iter().find_map(|node| {
                 let is_owned = |shard| group.get_owner(shard) == node.id;
-                let capacity =
-                    answers.get(&node.id).map(|answer| answer.capacity).filter(|capacity| {
-                        !capacity.stores_rows && patched_shards.iter().copied().any(is_owned)
-                    })?;
-                let owned = segments.iter().filter(|segment| is_owned(segment.shard));
-                let byte_count =
-                    owned.map(|segment| estimate_required_bytes(schema, segment, false)).sum();
+                let answer = answers
+                    .get(&node.id)
+                    .filter(|_| patched_shards.iter().copied().any(is_owned))?;
+                let count_owned_bytes = |segments: &[SegmentRef], stores_rows| -> usize {
+                    let owned = segments.iter().filter(|segment| is_owned(segment.shard));
+                    owned.map(|segment| estimate_required_bytes(schema, segment, stores_rows)).sum()
+                };
+                let mut byte_count = count_owned_bytes(segments, false);
+                // `stores_rows` stays true on a full disk until a move to a file has failed.
+                if answer.capacity.stores_rows {
+                    let added_bytes = byte_count.saturating_sub(count_owned_bytes(previous, false));
+                    let excess_bytes = added_bytes.saturating_sub(answer.disk_bytes as usize);
+                    if excess_bytes == 0 {
+                        return None;
+                    }
+                    byte_count = count_owned_bytes(segments, true) + excess_bytes;
+                }
+                let capacity = Capacity { stores_rows: false, ..answer.capacity };
                 capacity.check_table(&node.address, schema, byte_count, true).err()
             });
             GroupCheck { refusal, ..GroupCheck::default() }
         };
-        combine_checks(&Vec::from_iter(routes.assignment.groups.iter().map(check_group)))
+        let groups = list_live_groups(&routes, &routes.assignment);
+        combine_checks(&Vec::from_iter(groups.into_iter().map(check_group)))
     }
 
     /// Reserves the added segments on their owners, and returns the replies of the nodes that answer.
@@ -210,6 +216,17 @@ impl SearchCluster {
         }));
         answers.await.into_iter().flatten().collect()
     }
+}
+
+/// Returns the groups with a live member, or all groups if none has one.
+fn list_live_groups<'a>(routes: &Routes, assignment: &'a Assignment) -> Vec<&'a Group> {
+    let is_live =
+        |group: &&Group| group.members.keys().any(|&node_id| routes.find_index(node_id).is_some());
+    let mut groups = Vec::from_iter(&assignment.groups);
+    if groups.iter().any(is_live) {
+        groups.retain(is_live);
+    }
+    groups
 }
 
 fn combine_checks(checks: &[GroupCheck]) -> Result<()> {

@@ -59,10 +59,11 @@ impl Preloader for SearchCluster {
         &self,
         table_id: TableId,
         schema: &TableSchema,
+        previous: &[SegmentRef],
         segments: &[SegmentRef],
         patched_shards: &[ShardId],
     ) -> Result<()> {
-        self.check_full_disks(table_id, schema, segments, patched_shards).await
+        self.check_full_disks(table_id, schema, previous, segments, patched_shards).await
     }
 
     async fn preload_segments(

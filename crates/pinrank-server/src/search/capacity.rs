@@ -63,6 +63,8 @@ pub(crate) struct CapacityReply {
     pub capacity: Capacity,
     /// The part of the capacity that uncommitted writes of other tables have reserved.
     pub reserved_bytes: usize,
+    /// The free disk space that the node's local files may use.
+    pub disk_bytes: u64,
 }
 
 impl CapacityReply {

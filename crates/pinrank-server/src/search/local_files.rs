@@ -139,6 +139,11 @@ impl LocalFiles {
         Ok(())
     }
 
+    /// Returns 0 if the measurement fails, because every write of a file then fails too.
+    pub fn measure_available_bytes(&self) -> u64 {
+        self.directory.measure_available_bytes().unwrap_or(0)
+    }
+
     pub fn measure_disk_space(&self) -> Result<DiskSpace> {
         Ok(match self.directory.measure_available_bytes()? {
             0 => DiskSpace::Full,

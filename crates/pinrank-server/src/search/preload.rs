@@ -36,7 +36,9 @@ impl SearchService {
         let segments = self.segments.clone();
         router.add(move |request: GetCapacity| {
             let get_capacity = |table_id| segments.get_capacity(table_id);
-            ready(Ok(segments.reservations.reserve_segments(request, get_capacity)))
+            let files = segments.loader.local_files.as_ref();
+            let disk_bytes = files.map_or(0, |files| files.measure_available_bytes());
+            ready(Ok(segments.reservations.reserve_segments(request, disk_bytes, get_capacity)))
         });
         let segments = self.segments.clone();
         router.add(move |ReleaseSegments(ids)| {

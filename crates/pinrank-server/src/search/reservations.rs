@@ -28,6 +28,7 @@ impl Reservations {
     pub fn reserve_segments(
         &self,
         GetCapacity { table_id, added }: GetCapacity,
+        disk_bytes: u64,
         get_capacity: impl FnOnce(TableId) -> Capacity,
     ) -> CapacityReply {
         let (mut reservations, now) = (self.0.lock(), Instant::now());
@@ -39,7 +40,7 @@ impl Reservations {
         let capacity = get_capacity(table_id);
         let others = reservations.values().filter(|other| other.table_id != table_id);
         let reserved_bytes = others.map(|other| other.segment.get_bytes(capacity.stores_rows));
-        CapacityReply { capacity, reserved_bytes: reserved_bytes.sum() }
+        CapacityReply { capacity, reserved_bytes: reserved_bytes.sum(), disk_bytes }
     }
 
     /// Ends the reservations of segments that are committed or refused.

@@ -57,10 +57,12 @@ pub trait Preloader: Send + Sync + 'static {
 
     /// Fails with `INVALID_ARGUMENT` if a node with a full disk owns one of `patched_shards`, and its share
     /// of `segments` would not fit in its memory. Their `memory_bytes` include their patch values.
+    /// `previous` are the segments before the write.
     async fn check_patch_capacity(
         &self,
         _table_id: TableId,
         _schema: &TableSchema,
+        _previous: &[SegmentRef],
         _segments: &[SegmentRef],
         _patched_shards: &[ShardId],
     ) -> Result<()> {
@@ -186,7 +188,8 @@ impl TableWriter {
             segments.iter().map(|segment| segment.memory_bytes).sum::<u64>() / PATCH_CHECK_BYTES
         };
         let segments = list_compacted_segments(&snapshot.apply(entry)?);
-        if count_multiples(&segments) <= count_multiples(&list_compacted_segments(snapshot)) {
+        let previous = list_compacted_segments(snapshot);
+        if count_multiples(&segments) <= count_multiples(&previous) {
             return Ok(());
         }
         let added_ids = entry.added_segments.iter().map(|segment| segment.file.id);
@@ -196,7 +199,13 @@ impl TableWriter {
         let (preloader, shards) =
             (&self.context.preloader, Vec::from_iter(patched.map(|segment| segment.shard)));
         preloader
-            .check_patch_capacity(snapshot.id.table_id, &snapshot.schema, &segments, &shards)
+            .check_patch_capacity(
+                snapshot.id.table_id,
+                &snapshot.schema,
+                &previous,
+                &segments,
+                &shards,
+            )
             .await
     }
 

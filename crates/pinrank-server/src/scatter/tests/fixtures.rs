@@ -92,7 +92,7 @@ async fn search_messages_match_their_fixtures() {
     let capacity = Capacity { available_bytes: 12, stores_rows: true };
     check_call_fixtures(
         &GetCapacity { table_id, added: vec![added] },
-        &CapacityReply { capacity, reserved_bytes: 5 },
+        &CapacityReply { capacity, reserved_bytes: 5, disk_bytes: 6 },
     );
     check_call_fixtures(&ReleaseSegments(vec![added.id]), &());
     let shards = BTreeSet::from([ShardId::from_index(5)]);
