@@ -5,6 +5,7 @@ on unsigned 64-bit integers. Here a value is kept or refused.
 """
 
 import datetime
+import importlib
 import itertools
 import sys
 import uuid
@@ -17,9 +18,14 @@ import pyarrow as pa
 _LIST_CLASSES = (list, tuple, set, ValuesView, np.ndarray)
 
 
+def find_imported_module(name: str) -> Any:
+    """Return the module `name` once its import has finished, or None if that has not begun."""
+    return importlib.import_module(name) if sys.modules.get(name) else None
+
+
 def get_missing_classes() -> set[type]:
     """Return the classes whose only instance stands for a missing value."""
-    pandas = sys.modules.get("pandas")
+    pandas = find_imported_module("pandas")
     markers = [None, np.ma.masked, *([pandas.NA, pandas.NaT] if pandas else [])]
     return set(map(type, markers))
 
@@ -120,7 +126,10 @@ def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
         return pa.array([value and value.bytes for value in values], pa.binary(16))
     if classes == {datetime.time} and any(value and value.tzinfo for value in values):
         raise ValueError("a time of day must not have a time zone")
-    if (pandas := sys.modules.get("pandas")) and classes & {pandas.Timestamp, pandas.Timedelta}:
+    if (pandas := find_imported_module("pandas")) and classes & {
+        pandas.Timestamp,
+        pandas.Timedelta,
+    }:
         _check_python_range(values, pandas)
     try:
         array = pa.array(values)

@@ -2,14 +2,13 @@
 
 import inspect
 import itertools
-import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set, ValuesView
 from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 
-from ._inference import convert_ndarray, convert_objects, transpose_rows
+from ._inference import convert_ndarray, convert_objects, find_imported_module, transpose_rows
 from .errors import InvalidArgumentError
 from .result import Result
 
@@ -36,20 +35,20 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
         return pa.table(
             {name: convert_column(name, columns[name], fill_omitted) for name in columns}
         ).to_reader()
-    if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
+    if (pandas := find_imported_module("pandas")) and isinstance(data, pandas.DataFrame):
         return convert_frame(data, fill_omitted).to_reader()
-    if "lance" in sys.modules and isinstance(data, sys.modules["lance"].LanceDataset):
+    if (lance := find_imported_module("lance")) and isinstance(data, lance.LanceDataset):
         # By default, Lance returns the position and size of a blob instead of its bytes.
         has_option = "blob_handling" in inspect.signature(data.scanner).parameters
         options = {"blob_handling": "all_binary"} if has_option else {}
         return data.scanner(**options).to_reader()
-    datasets = sys.modules.get("pyarrow.dataset")
+    datasets = find_imported_module("pyarrow.dataset")
     # Lance's scanner is a subclass without fragments.
     if datasets and (isinstance(data, datasets.Dataset) or type(data) is datasets.Scanner):
         from ._datasets import open_dataset
 
         return open_dataset(data, fill_omitted)
-    if (polars := sys.modules.get("polars")) and isinstance(
+    if (polars := find_imported_module("polars")) and isinstance(
         data, polars.DataFrame | polars.LazyFrame
     ):
         for name, dtype in data.collect_schema().items():
@@ -78,7 +77,8 @@ def is_in_memory(data: ArrowData) -> bool:
     """Return whether all rows of `data` are in memory already, unlike those of a stream."""
     if isinstance(data, list | tuple):
         return all(map(is_in_memory, data))
-    frames = [sys.modules[name].DataFrame for name in ("pandas", "polars") if name in sys.modules]
+    modules = map(find_imported_module, ["pandas", "polars"])
+    frames = [module.DataFrame for module in modules if module]
     return isinstance(data, (pa.Table, pa.RecordBatch, Mapping, *frames))
 
 
@@ -151,7 +151,7 @@ def check_series_order(columns: Mapping[str, Any]) -> None:
 
     Columns are joined by position, but their owner may expect pandas' join by label.
     """
-    if not (pandas := sys.modules.get("pandas")):
+    if not (pandas := find_imported_module("pandas")):
         return
     indexes = [
         (name, column.index)
@@ -207,7 +207,9 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
             items = convert_ndarray(matrix.reshape(-1), fill_omitted=True)
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
         return convert_ndarray(column, fill_omitted)
-    if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):
+    if (pandas := find_imported_module("pandas")) and isinstance(
+        column, pandas.Series | pandas.Index
+    ):
         if (
             isinstance(column.dtype, pandas.CategoricalDtype)
             and column.dtype.categories.dtype == object
@@ -225,7 +227,7 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
         )
     if hasattr(column, "__arrow_c_stream__"):
         if (
-            (polars := sys.modules.get("polars"))
+            (polars := find_imported_module("polars"))
             and isinstance(column, polars.Series)
             and column.dtype == polars.Object
         ):
