@@ -174,3 +174,32 @@ def test_gap_in_shards_of_several_files_is_refused(importer):
     write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
     write_parts(importer, "meta_{}_{}.parquet", ["0", "1"], [3, 3])
     importer.assert_refused("a shard is missing")
+
+
+def test_unnumbered_first_shard_stays_first_beside_numbered_directories(importer):
+    write_shards(importer, "emb{}.npy", ["", "_1", "_2"], [4] * 3)
+    write_parts(importer, "meta/batch={}/part-{}.parquet", ["1", "2", "3"], [4] * 3)
+    assert_joined(importer, [4] * 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inner Hive names are in the keys")
+def test_shards_of_two_partition_columns_are_joined_by_name(importer):
+    write_shards(importer, "emb/{}.npy", ["at_Wien", "cz_Brno", "cz_Ústí"], [3] * 3)
+    keys = ["at/city=Wien", "cz/city=Brno", f"cz/city={quote('Ústí')}"]
+    names = [f"{key}/part-{index}" for key in keys for index in range(2)]
+    write_shards(importer, "meta/country={}.parquet", names, [1, 2] * 3)
+    assert_joined(importer, [3] * 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only equal row counts are compared")
+def test_gap_beside_directories_of_unequal_sizes_is_refused(importer):
+    write_shards(importer, "emb_{}.npy", [0, 2, 3], [8, 5, 8])
+    write_parts(importer, "shard={}/part-{}.parquet", ["0", "1", "2"], [8, 8, 5])
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the 2 counts as a shared month")
+def test_indexes_beside_consecutive_days_are_joined(importer):
+    write_shards(importer, "dinov2_{}.npy", range(1, 6), [2] * 5)
+    write_shards(importer, "meta_2024-02-0{}.parquet", range(5, 10), [2] * 5)
+    assert_joined(importer, [2] * 5)

@@ -34,7 +34,11 @@ fn match_keys(keys: &[String], prefixes: &[String]) -> Option<Vec<usize>> {
     let prefix_indexes: HashMap<_, _> = prefixes.iter().map(String::as_str).zip(0..).collect();
     // Beside only `news_archive`, `news` has an empty key. Beside `emb_2`, so has `emb`, but that is
     // no prefix of the other side's indexes.
-    let has_index = |keys: &[String]| keys.iter().any(|key| key.parse::<u64>().is_ok());
+    let has_index = |keys: &[String]| {
+        keys.iter()
+            .filter_map(|key| key.split('_').next())
+            .any(|token| token.parse::<u64>().is_ok())
+    };
     let has_parts = keys.len() > prefixes.len() && !(has_index(keys) && has_index(prefixes));
     let indexes = keys.iter().map(|key| {
         let ends = [key.len()].into_iter().chain(key.rmatch_indices('_').map(|(end, _)| end));
