@@ -31,3 +31,14 @@ In the first run of 6d7fd3e, the median of five updates was 252 ms. That is the 
 values, and also the time in which a write leaves a paused coordinator. In 20 more runs with smaller blobs, the median was 20 to 69 ms.
 Three had takedowns above 250 ms: five each, deletes too, which all waited for that failover, each on another node. The job uses the embedded catalog, so it omits the cost of
 confirming etcd's replies.
+
+A third had 0 to 30% steal, the most in the second run of b38a631:
+
+| | feafbf5 | b38a631 |
+| --- | --- | --- |
+| Batch, s | 4.21, 3.19, 2.95 | 3.26, 5.05, 2.73 |
+| First row, ms | 130, 56, 26 | 58, 62, 51 |
+| Server CPU for a batch, core-s | 36.0, 29.3, 26.4 | 33.2, 32.4, 27.3 |
+| Largest node, MiB | 927, 960, 750 | 899, 1,020, 929 |
+| Takedown p50, ms | 10, 11, 11 | 21, 32, 19 |
+| Slowest of 28 to 51 takedowns, ms | 50, 65, 268 | 36, 290, 31 |

@@ -248,3 +248,21 @@ def test_json_fragment_of_a_file_object_is_refused_with_its_remedy():
     with pytest.raises(pinrank.InvalidArgumentError, match="Pass a path or a pyarrow"):
         read_rows(pa.BufferReader(buffer))
     assert read_rows(buffer).to_pylist() == [{"id": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a null type has no children")
+def test_nested_json_integer_after_nulls_is_not_rounded(tmp_path):
+    (tmp_path / "0").write_text('{"value": [0.5]}\n')
+    (tmp_path / "1").write_text('{"value": null}\n' * 20 + f'{{"value": [{2**53 + 1}]}}\n')
+    file_format = ds.JsonFileFormat(read_options=pyarrow.json.ReadOptions(block_size=64))
+    with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
+        open_dataset(ds.dataset(tmp_path, format=file_format), False).read_all()
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="the check nulls a cast column")
+def test_unselected_json_key_may_have_several_types_beside_a_required_column(tmp_path):
+    feed = create_json_feed(tmp_path / "0.json", {"caption": 7})
+    embedding = pa.field("embedding", pa.list_(pa.float32()), nullable=False)
+    schema = pa.schema([feed.schema.field("id"), embedding, feed.schema.field("tags")])
+    dataset = ds.dataset(feed.files, schema=schema, format=feed.format)
+    assert open_dataset(dataset, False).read_all().num_rows == 20
