@@ -69,8 +69,12 @@ class S3:
         self.get_delay_seconds = lambda reply_body: 0
 
     def __enter__(self):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        # The kernel assigns a bound port to no other socket. MinIO can still bind it, because
+        # both sockets set SO_REUSEADDR and this one does not listen.
+        self.port_reservation = socket.socket()
+        self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.port_reservation.bind(("127.0.0.1", 0))
+        self.port = self.port_reservation.getsockname()[1]
         environment = {
             "PATH": os.environ["PATH"],
             "HOME": str(self.directory),
@@ -103,6 +107,7 @@ class S3:
         self.proxy.server_close()
         self.process.kill()
         self.process.wait()
+        self.port_reservation.close()
 
     def get_environment(self):
         """Return the variables with which pinrank reaches the server through the proxy."""

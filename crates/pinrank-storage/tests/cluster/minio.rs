@@ -6,7 +6,7 @@ use std::process::Stdio;
 use pinrank_storage::StorageConfig;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
 
 use crate::harness::wait_until;
@@ -18,6 +18,9 @@ pub struct Minio {
     pub address: String,
     _process: Child,
     _directory: TempDir,
+    /// The kernel assigns a bound port to no other socket. MinIO can still bind it, because both
+    /// sockets set `SO_REUSEADDR` and this one does not listen.
+    _port_reservation: TcpSocket,
 }
 
 impl Minio {
@@ -25,7 +28,10 @@ impl Minio {
     pub async fn start() -> Option<Self> {
         let directory = TempDir::new().unwrap();
         std::fs::create_dir_all(directory.path().join("data/photos")).unwrap();
-        let address = pinrank_rpc::testing::bind_loopback().1;
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap().to_string();
         let process = Command::new("minio")
             .args(["server", "--quiet", "--address", &address, "--certs-dir", "certs", "data"])
             .current_dir(directory.path())
@@ -43,7 +49,8 @@ impl Minio {
             std::io::stderr().write_all(b"SKIPPED: an S3 test; minio is not on PATH\n").unwrap();
             return None;
         };
-        let server = Self { address, _process: process, _directory: directory };
+        let server =
+            Self { address, _process: process, _directory: directory, _port_reservation: socket };
         wait_until(async || server.get_health().await.is_ok_and(|reply| reply.contains("200 OK")))
             .await;
         Some(server)
