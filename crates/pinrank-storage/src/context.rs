@@ -11,7 +11,6 @@ use pinrank_core::{NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Router, RpcClient};
 use tokio::sync::{OnceCell, watch};
 
-use crate::StorageConfig;
 use crate::caches::LocalCaches;
 use crate::controller::ControllerSignals;
 use crate::disk::{OpenDirectory, ThreadLimit};
@@ -20,6 +19,7 @@ use crate::placement::{Placement, PlacementMap};
 use crate::references::References;
 use crate::store::{ObjectVersions, Store};
 use crate::worker::Worker;
+use crate::{DeletionReport, SharedRuns, StorageConfig};
 
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -76,6 +76,7 @@ pub(crate) struct Context {
     /// `None` for a storage in memory.
     pub data_directory: Option<Arc<OpenDirectory>>,
     pub deletion_threads: ThreadLimit<16>,
+    pub tombstone_runs: SharedRuns<Result<DeletionReport>>,
     pub health: HealthState,
 }
 

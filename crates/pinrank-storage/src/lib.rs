@@ -18,6 +18,7 @@ mod protocol;
 mod read;
 mod references;
 mod settings;
+mod shared_runs;
 mod status;
 mod storage;
 mod store;
@@ -33,6 +34,7 @@ pub use disk::{OpenFile, UploadKind};
 pub use health::LocalHealth;
 pub use protocol::{HISTORY_ID_METHOD, STORE_PROBE_METHOD};
 pub use references::{ObjectRoot, is_reference_record};
+pub use shared_runs::SharedRuns;
 pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };

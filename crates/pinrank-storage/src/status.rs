@@ -94,7 +94,7 @@ pub struct WorkerStatus {
 /// The result of [`Storage::apply_tombstones`](crate::Storage::apply_tombstones).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DeletionReport {
-    /// The number of files in the tombstones that this call applied.
+    /// The number of files in the tombstones that this call, or a concurrent one, applied.
     pub deleted_file_count: u64,
     /// The size of one copy of those files.
     pub deleted_bytes: u64,

@@ -155,6 +155,7 @@ impl Storage {
             controller: Default::default(),
             data_directory: Some(Arc::new(prepared.data_directory)),
             deletion_threads: Default::default(),
+            tombstone_runs: Default::default(),
             health: Default::default(),
         });
         context.health.is_store_unverified.store(prepared.is_store_unverified, Ordering::Relaxed);
@@ -208,6 +209,7 @@ impl Storage {
             controller: Default::default(),
             data_directory: None,
             deletion_threads: Default::default(),
+            tombstone_runs: Default::default(),
             health: Default::default(),
         };
         Self { context: Arc::new(context), _tasks: Arc::default() }

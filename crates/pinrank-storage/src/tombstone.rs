@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use pinrank_catalog::{
     Catalog, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery, Revision,
     Transaction, encode_value,
@@ -54,6 +54,11 @@ pub(crate) async fn find_old_tombstone(
 
 /// Applies and removes all tombstones. The report's `offline_nodes` is left empty.
 pub(crate) async fn apply_tombstones(context: &Context) -> Result<DeletionReport> {
+    // Each concurrent run would repeat the requests of all the others.
+    context.tombstone_runs.run_task(apply_listed_tombstones(context).boxed()).await
+}
+
+async fn apply_listed_tombstones(context: &Context) -> Result<DeletionReport> {
     let mut report = DeletionReport::default();
     let listing = context.catalog.list(TOMBSTONES_PREFIX).await?;
     for entries in listing.entries.chunks(MAX_TRANSACTION_OPERATIONS) {

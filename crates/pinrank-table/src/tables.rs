@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pinrank_catalog::{Catalog, ClusterClock, KeyValue, Operation, Transaction, encode_value};
 use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
-use pinrank_storage::Storage;
+use pinrank_storage::{SharedRuns, Storage};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -50,6 +50,7 @@ pub(crate) struct TablesInner {
     pub range_leases: RangeLeases,
     pub lease_cache: LeaseCache,
     pub collectors: Collectors,
+    pub dropped_table_runs: SharedRuns<Result<()>>,
     pub live_files: tokio::sync::Mutex<LiveFileCache>,
 }
 
@@ -90,6 +91,7 @@ impl Tables {
             range_leases: RangeLeases::default(),
             lease_cache: LeaseCache::new(),
             collectors: Collectors::new(),
+            dropped_table_runs: SharedRuns::default(),
             live_files: tokio::sync::Mutex::default(),
         };
         Self { inner: Arc::new(inner) }

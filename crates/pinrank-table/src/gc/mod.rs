@@ -130,6 +130,10 @@ impl Tables {
 
     /// Deletes the files and the catalog keys of every dropped table.
     pub async fn collect_dropped_tables(&self) -> Result<()> {
+        self.inner.dropped_table_runs.run_task(Box::pin(self.collect_each_dropped_table())).await
+    }
+
+    async fn collect_each_dropped_table(&self) -> Result<()> {
         let mut outcome = Ok(());
         for entry in self.catalog().list(REGISTRY_PREFIX).await?.entries {
             let is_dropped: bool = entry.decode()?;
