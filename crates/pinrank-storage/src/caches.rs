@@ -34,8 +34,8 @@ pub trait FileCache: Send + Sync + 'static {
     /// Lists the files of which it holds any data.
     fn list_files(&self) -> Vec<FileId>;
 
-    /// Durably removes all data of `file_ids`, which are dead, and stops the fills of them. A call
-    /// follows every deletion, if only with no file, for data whose source the cache does not know.
+    /// Durably removes all data of `file_ids`, and stops the fills of them. Each is dead or a pack. A
+    /// call follows every deletion, if only with no file, for data whose source the cache does not know.
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()>;
 
     /// Starts to remove all that it has derived from the queries before its first call with at least
@@ -183,7 +183,7 @@ pub(crate) async fn remove_files(context: &Context, file_ids: &[FileId]) -> Resu
     PendingDeletion::Caches.write_record(&context.catalog, &describe_cause(node_id)).await
 }
 
-/// Removes the files that are proved dead from all caches. Returns whether every node confirmed.
+/// Removes the selected files from all caches. Returns whether every node confirmed.
 pub(crate) async fn sweep_caches<F: Future<Output = Result<HashSet<FileId>>>>(
     context: &Context,
     select_dead_files: &impl Fn(Vec<FileId>) -> F,

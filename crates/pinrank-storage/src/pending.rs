@@ -143,7 +143,7 @@ pub(crate) async fn list_offline_blockers(context: &Context) -> Result<Vec<Offli
     Ok(nodes)
 }
 
-async fn list_offline_caches(context: &Context) -> Result<Vec<OfflineNode>> {
+pub(crate) async fn list_offline_caches(context: &Context) -> Result<Vec<OfflineNode>> {
     let mut nodes = caches::list_disk_caches(&context.catalog).await?;
     nodes.retain(|node| context.get_address(node.node_id).is_none());
     Ok(nodes)

@@ -40,13 +40,7 @@ pub(super) async fn release_files(context: &Context, survey: &mut Survey) {
         files.retain(|file| survey.disk_orphans.contains(file) || is_replicated(file));
         requests.extend((!files.is_empty()).then_some(ReleaseFiles { node_id, files }));
     }
-    let calls = stream::iter(requests).map(|request| async move {
-        let address = context.get_address(request.node_id)?;
-        context.call_node(&address, &request, RELEASE_TIMEOUT).await.ok().map(|()| request)
-    });
-    let releases: Vec<_> =
-        calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await;
-    for ReleaseFiles { node_id, files } in releases {
+    for ReleaseFiles { node_id, files } in send_releases(context, requests).await {
         let file_ids: HashSet<FileId> = files.iter().map(|file| file.id).collect();
         survey
             .foreign_files
@@ -55,6 +49,18 @@ pub(super) async fn release_files(context: &Context, survey: &mut Survey) {
             .retain(|file| !file_ids.contains(&file.id));
     }
     survey.foreign_files.retain(|_, files| !files.is_empty());
+}
+
+/// Returns the `requests` that their workers have confirmed.
+pub(super) async fn send_releases(
+    context: &Context,
+    requests: Vec<ReleaseFiles>,
+) -> Vec<ReleaseFiles> {
+    let calls = stream::iter(requests).map(|request| async move {
+        let address = context.get_address(request.node_id)?;
+        context.call_node(&address, &request, RELEASE_TIMEOUT).await.ok().map(|()| request)
+    });
+    calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
 }
 
 pub(super) fn list_repair_sources(context: &Context, survey: &Survey) -> RepairSources {

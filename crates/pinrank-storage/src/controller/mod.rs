@@ -59,6 +59,8 @@ pub struct LiveFileListing {
     pub file_lists: Vec<Arc<[FileRef]>>,
     /// The listing is complete only if this is empty.
     pub unreadable_files: Vec<UnreadableFile>,
+    /// Whether an unreadable file may reference other files than packs.
+    pub may_omit_segments: bool,
 }
 
 /// The set of committed files, which the table layer defines.

@@ -9,16 +9,21 @@ use pinrank_catalog::Revision;
 use pinrank_core::{NodeId, Result};
 use tokio::time::Instant;
 
+use super::foreign_files::send_releases;
 use super::survey::Survey;
 use crate::caches;
 use crate::context::Context;
-use crate::pending::{PendingDeletion, PendingRecord, remove_key_if_unchanged};
-use crate::protocol::GetUsage;
+use crate::pending::{
+    PendingDeletion, PendingRecord, list_offline_caches, remove_key_if_unchanged,
+};
+use crate::protocol::{GetUsage, ReleaseFiles};
 use crate::store::read_start_coverage;
 use crate::tombstone::{self, Marker};
 
 const INTERVALS_BETWEEN_STORE_SWEEPS: u32 = 3600;
 const INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES: u32 = 30;
+/// How long listings must stay incomplete before each eviction, so that a brief fault causes none.
+const INTERVALS_BEFORE_EVICTION: u32 = 10;
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The records of unfinished deletions. They must be read before the survey, so that it covers
@@ -27,6 +32,8 @@ pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
     /// The marked nodes that run without the fetch role, and so have no files.
     former_workers: HashSet<NodeId>,
+    /// The marked workers that have evicted every cached file that the survey does not list.
+    evicted_workers: HashSet<NodeId>,
     orphans: Option<PendingRecord>,
     newer_files: Option<PendingRecord>,
     versions: Option<PendingRecord>,
@@ -44,7 +51,15 @@ impl DeletionRequests {
             PendingDeletion::Caches.read_record(catalog),
         )?;
         let former_workers = find_former_workers(context, &markers).await;
-        Ok(Self { markers, former_workers, orphans, newer_files, versions, caches })
+        Ok(Self {
+            markers,
+            former_workers,
+            evicted_workers: HashSet::new(),
+            orphans,
+            newer_files,
+            versions,
+            caches,
+        })
     }
 
     /// Returns whether `survey` may resolve the marker of a worker that has answered.
@@ -54,13 +69,16 @@ impl DeletionRequests {
 
     /// If the worker then fails to delete its orphans, its marker changes and stays.
     fn is_clean(&self, survey: &Survey, worker: NodeId) -> bool {
-        survey.is_clean(worker) || self.former_workers.contains(&worker)
+        survey.is_clean(worker)
+            || self.former_workers.contains(&worker)
+            || self.evicted_workers.contains(&worker)
     }
 }
 
 pub(super) struct OrphanCollector {
     next_store_sweep: Instant,
     next_newer_file_search: Instant,
+    next_eviction: Option<Instant>,
     /// The revision of each record whose sweep has met ambiguous files.
     swept_revisions: HashMap<String, Revision>,
 }
@@ -70,8 +88,47 @@ impl OrphanCollector {
         Self {
             next_store_sweep: Instant::now(),
             next_newer_file_search: Instant::now(),
+            next_eviction: None,
             swept_revisions: HashMap::new(),
         }
+    }
+
+    /// An incomplete `survey` cannot tell which cached files are dead. So the caches that may have
+    /// missed a deletion lose all unlisted ones, and an unreadable table blocks no erasure there.
+    pub async fn evict_unlisted_files(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        requests: &mut DeletionRequests,
+    ) -> Result<()> {
+        let delay = context.config.maintenance_interval * INTERVALS_BEFORE_EVICTION;
+        let eviction_time = self.next_eviction.take().unwrap_or_else(|| Instant::now() + delay);
+        if survey.is_complete() {
+            return Ok(());
+        }
+        if Instant::now() < eviction_time {
+            self.next_eviction = Some(eviction_time);
+            return Ok(());
+        }
+        // Without a store, the workers' files are the durable copies.
+        if context.store.is_some() {
+            let releases = requests.markers.iter().filter_map(|Marker { node, .. }| {
+                let mut files = survey.reports.get(&node.node_id)?.unlisted_files.clone();
+                files.retain(|file| !survey.live_files.contains_file(file.id));
+                Some(ReleaseFiles { node_id: node.node_id, files })
+            });
+            let releases = send_releases(context, releases.collect()).await;
+            requests.evicted_workers.extend(releases.iter().map(|release| release.node_id));
+        }
+        // A search node may be serving an unlisted segment that it could not load again.
+        let select_file_ids = |file_ids| survey.select_orphan_candidates(context, file_ids);
+        if let Some(record) = requests.caches.as_ref().filter(|_| !survey.may_omit_segments)
+            && list_offline_caches(context).await?.is_empty()
+            && caches::sweep_caches(context, &select_file_ids).await?
+        {
+            self.remove_record(context, survey, record.key, record.revision).await?;
+        }
+        Ok(())
     }
 
     /// `has_advanced_map` is whether this round has stored the successor of the surveyed map.

@@ -88,7 +88,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
 impl Controller<'_> {
     async fn run_round(&mut self, live_files: &dyn LiveFiles) -> Result<RoundOutcome> {
         let context = self.context;
-        let requests = DeletionRequests::read(context).await?;
+        let mut requests = DeletionRequests::read(context).await?;
         let store_damage = &context.controller.store_damage;
         let suspect_ranges = store_damage.take_ranges();
         let survey =
@@ -114,6 +114,7 @@ impl Controller<'_> {
             metrics::UNDER_REPLICATED_FILES.set(status.under_replicated_file_count as i64);
         }
 
+        self.orphan_collector.evict_unlisted_files(context, &survey, &mut requests).await?;
         let has_changes = !successor.has_same_content(&survey.map);
         let mut has_advanced_map = false;
         if has_changes || requests.has_resolvable_marker(&survey) {

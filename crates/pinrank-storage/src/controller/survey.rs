@@ -33,6 +33,10 @@ pub(super) struct Survey {
     /// The files to replicate. With an incomplete listing, it includes those that may be live.
     pub live_files: Arc<LiveIndex>,
     pub unreadable_files: Vec<UnreadableFile>,
+    /// See [`LiveFileListing::may_omit_segments`].
+    pub may_omit_segments: bool,
+    /// The files of `live_files` that the listing lacks.
+    undecided_file_ids: HashSet<FileId>,
     /// The workers with a file that an incomplete listing cannot prove live or dead.
     pub undecided_workers: HashSet<NodeId>,
     pub listing_duration: Duration,
@@ -65,7 +69,8 @@ impl Survey {
         let drained_epoch =
             uploads.records.values().map(|record| record.epoch).fold(initial_epoch, Epoch::min);
         let start_time = Instant::now();
-        let LiveFileListing { file_lists, unreadable_files } = source.list_live_files().await?;
+        let LiveFileListing { file_lists, unreadable_files, may_omit_segments } =
+            source.list_live_files().await?;
         LiveIndex::update(index, file_lists.clone()).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
@@ -74,6 +79,8 @@ impl Survey {
             drained_epoch,
             live_files: index.clone(),
             unreadable_files,
+            may_omit_segments,
+            undecided_file_ids: HashSet::new(),
             undecided_workers: HashSet::new(),
             listing_duration,
             map,
@@ -118,6 +125,7 @@ impl Survey {
         if context.store.is_some() || undecided_files.is_empty() {
             return Ok(());
         }
+        self.undecided_file_ids = undecided_files.iter().map(|file| file.id).collect();
         file_lists.push(undecided_files.into_iter().collect());
         // An update of a shared index would copy it.
         self.live_files = Arc::default();
@@ -179,7 +187,9 @@ impl Survey {
         context: &Context,
         mut file_ids: Vec<FileId>,
     ) -> Result<HashSet<FileId>> {
-        file_ids.retain(|&file_id| !self.live_files.contains_file(file_id));
+        file_ids.retain(|&file_id| {
+            !self.live_files.contains_file(file_id) || self.undecided_file_ids.contains(&file_id)
+        });
         let get_revision = |file_id: &FileId| get_start_revision(file_id.upload_id());
         let later_revision = file_ids
             .iter()

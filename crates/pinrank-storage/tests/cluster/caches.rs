@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pinrank_catalog::Roles;
+use pinrank_catalog::{Operation, Roles, Transaction, encode_value};
 use pinrank_core::{FileId, FileRef, Result};
 use pinrank_storage::{CacheKind, FileCache};
 
-use crate::harness::{Cluster, Node, wait_until};
+use crate::harness::{CHECKPOINT_KEY, Cluster, Node, wait_until};
 
 struct FileSet(Mutex<BTreeSet<FileId>>);
 
@@ -83,4 +83,40 @@ async fn running_node_restores_the_cache_record_that_a_drain_has_deleted() {
     node.kill_process().await;
     cluster.delete_file(files[0]).await;
     assert!(cluster.list_blockers().await.concat().contains(&node.info.id.to_string()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_cache_is_swept_although_a_pack_list_is_unreadable() {
+    let (cluster, mut node, cache, files) = start_cluster(CacheKind::Disk).await;
+    let (pack_list, packs) = cluster.commit_pack_list(2).await;
+    cluster.destroy_pack_list(&pack_list).await;
+    node.kill_process().await;
+    cluster.wait_for_membership(&node, false).await;
+    cluster.delete_file(files[0]).await;
+    assert!(cluster.list_blockers().await.concat().contains(&node.info.id.to_string()));
+
+    start_node(&cluster, &mut node, &cache, CacheKind::Disk).await;
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert_eq!(cache.list_files(), Vec::from_iter(files[1..].iter().map(|file| file.id)));
+    cluster.assert_readable(&packs).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "may hold data of deleted files")]
+async fn restarted_cache_is_no_blocker_although_a_checkpoint_is_unreadable() {
+    let (cluster, mut node, cache, _) = start_cluster(CacheKind::Disk).await;
+    let put = Operation::put(CHECKPOINT_KEY, encode_value(&true));
+    cluster.table.0.transact(Transaction::new([], [put])).await.unwrap();
+    let (checkpoint, segments) = cluster.commit_pack_list(1).await;
+    cache.0.lock().insert(segments[0].id);
+    cluster.destroy_pack_list(&checkpoint).await;
+    node.kill_process().await;
+    start_node(&cluster, &mut node, &cache, CacheKind::Disk).await;
+    // Each call waits for a round, and together they outlast the delay of an eviction.
+    for _ in 0..30 {
+        cluster.list_blockers().await;
+        tokio::time::sleep(node.config.maintenance_interval).await;
+    }
+    assert!(cache.list_files().contains(&segments[0].id), "a live segment was evicted");
+    assert_eq!(cluster.list_blockers().await, [""; 0]);
 }

@@ -173,6 +173,27 @@ async fn s3_store_conforms_and_its_cache_is_limited_verified_and_purged() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_s3_worker_is_no_blocker_although_a_pack_list_is_unreadable() {
+    let Some(minio) = Minio::start().await else { return };
+    let mut cluster = Cluster::start(1, |config, _| minio.configure_store(config)).await;
+    let (pack_list, packs) = cluster.commit_pack_list(2).await;
+    let files = cluster.commit_files([100, 200]).await;
+    for &file in packs.iter().chain(&files) {
+        wait_until_cached(&cluster.workers[0], file).await;
+    }
+    minio.delete_object(&format!("archive/files/{}", pack_list.id)).await;
+    cluster.workers[0].kill_process().await;
+    assert_eq!(cluster.delete_file(files[0]).await.offline_nodes.len(), 1);
+
+    cluster.workers[0].start_process().await.unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert!(cluster.workers[0].find_path(files[0].id).is_none());
+    assert!(cluster.workers[0].find_path(files[1].id).is_some());
+    cluster.assert_readable(&packs).await;
+    wait_until_cached(&cluster.workers[0], packs[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn full_s3_cache_evicts_enough_for_concurrent_downloads() {
     let Some(minio) = Minio::start().await else { return };
     let cluster = Cluster::start(1, |config, _| {

@@ -34,6 +34,8 @@ pub const LARGE_BYTES: usize = 2_500_000;
 pub const BLOB_BYTES: usize = 10_000;
 const LIVE_PREFIX: &str = "live/";
 const PACK_LIST_PREFIX: &str = "pack_lists/";
+/// If this key exists, the pack lists stand for checkpoints, and their packs for segments.
+pub const CHECKPOINT_KEY: &str = "has_checkpoints";
 
 /// Live files that no catalog key names, for a measurement that runs alone in its process.
 pub static SYNTHETIC_LISTS: Mutex<Vec<Arc<[FileRef]>>> = Mutex::new(Vec::new());
@@ -87,7 +89,9 @@ impl LiveFiles for TableReader {
         }
         LISTING_COUNT.fetch_add(1, Ordering::Relaxed);
         let file_lists = [SYNTHETIC_LISTS.lock().clone(), vec![files.into()]].concat();
-        Ok(LiveFileListing { file_lists, unreadable_files })
+        let may_omit_segments =
+            !unreadable_files.is_empty() && self.0.0.get(CHECKPOINT_KEY).await?.is_some();
+        Ok(LiveFileListing { file_lists, unreadable_files, may_omit_segments })
     }
 
     /// A file consists of blobs of [`BLOB_BYTES`], and an unreferenced remainder.

@@ -74,6 +74,7 @@ impl LiveFileCache {
             let listing = table.list_files(&tables.open_log(table_id), includes_packs).await?;
             all_files.file_lists.extend(listing.file_lists);
             all_files.unreadable_files.extend(listing.unreadable_files);
+            all_files.may_omit_segments |= listing.may_omit_segments;
         }
         Ok(all_files)
     }
@@ -125,6 +126,7 @@ impl TableFiles {
         let mut unreadable_files = Vec::from_iter(references.iter().filter_map(|source| {
             Some(describe_failure(source.payload_file?, source.read_error.clone()?))
         }));
+        let may_omit_segments = !unreadable_files.is_empty();
 
         self.pack_lists.retain(|segment_id, _| segments.contains_key(segment_id));
         let mut unread_segments = Vec::from_iter(segments.values().copied());
@@ -149,6 +151,7 @@ impl TableFiles {
         Ok(LiveFileListing {
             file_lists: packs.chain([other_files.collect()]).collect(),
             unreadable_files,
+            may_omit_segments,
         })
     }
 }
