@@ -6,6 +6,9 @@ import pinrank
 from support.cluster import Cluster, find_files, wait_until
 from support.data import create_rows, create_table, generate_photos, generate_vectors
 
+PHOTOS = generate_photos(200, blob_bytes=100_000)
+DELETED_IDS = PHOTOS["id"].to_pylist()[::2]
+
 
 def create_photos(first_id, row_count, blob_bytes):
     ids = range(first_id, first_id + row_count)
@@ -44,15 +47,13 @@ def test_purge_runs_on_a_full_disk(tmp_path, row_count):
     ("is_erasure", "has_default_retention"), [(False, False), (True, False), (True, True)]
 )
 def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure, has_default_retention):
-    photos = generate_photos(200, blob_bytes=100_000)
-    deleted_ids = photos["id"].to_pylist()[::2]
     options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
     with Cluster(tmp_path, *options, node_count=1) as cluster:
-        table = create_table(cluster.connect_client(retry_timeout=1), "photos", photos.slice(0, 10))
+        table = create_table(cluster.connect_client(retry_timeout=1), "photos", PHOTOS.slice(0, 10))
         if not has_default_retention:
             table.set_retention(versions=1, seconds=0)
-        for offset in range(10, len(photos), 10):
-            table.upsert(photos.slice(offset, 10))
+        for offset in range(10, len(PHOTOS), 10):
+            table.upsert(PHOTOS.slice(offset, 10))
         other_table = cluster.connect_client(retry_timeout=1).create_table(
             "other", create_photos(0, 1, 1), vector_column="embedding", blob_columns=["image"]
         )
@@ -60,38 +61,82 @@ def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure, has_default
             fill_disk(other_table)
         table = cluster.connect_client().open_table("photos")
         if is_erasure:
-            table.wait_for_erasure(table.erase(deleted_ids)["erasure_id"], timeout_seconds=120)
+            table.wait_for_erasure(table.erase(DELETED_IDS)["erasure_id"], timeout_seconds=120)
         else:
-            table.delete(ids=deleted_ids)
+            table.delete(ids=DELETED_IDS)
             table.compact(purge=True)
             wait_until(lambda: not table.collect_garbage()["blockers"])
-        images = photos["image"].to_pylist()
+        images = PHOTOS["image"].to_pylist()
         assert not any(find_files([tmp_path], image) for image in images[::10])
         rows = table.scan(columns=["image"]).to_arrow().sort_by("id")
         assert rows["image"].to_pylist() == images[1::2]
         other_table.upsert(create_photos(0, 10, 500_000))
 
 
-@pytest.mark.parametrize("blocker", ["retention", "tag"])
-def test_refused_purge_leaves_the_reserve_to_an_erasure(tmp_path, blocker):
-    photos = generate_photos(200, blob_bytes=100_000)
+@pytest.fixture
+def full_cluster(tmp_path):
+    """A cluster with a full disk, whose table "photos" needs several jobs for a purge."""
     options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
     with Cluster(tmp_path, *options, node_count=1) as cluster:
         client = cluster.connect_client(retry_timeout=1)
-        create_table(client, "portraits", photos.slice(0, 10))
-        table = create_table(client, "photos", photos.slice(0, 10))
-        for offset in range(10, len(photos), 10):
-            table.upsert(photos.slice(offset, 10))
-        if blocker == "tag":
-            table.create_tag("before")
-            table.set_retention(versions=1, seconds=0)
+        create_table(client, "portraits", generate_photos(10, blob_bytes=100_000, seed=1))
+        table = create_table(client, "photos", PHOTOS.slice(0, 10))
+        for offset in range(10, len(PHOTOS), 10):
+            table.upsert(PHOTOS.slice(offset, 10))
         other_table = client.create_table(
             "other", create_photos(0, 1, 1), vector_column="embedding", blob_columns=["image"]
         )
         with pytest.raises(pinrank.OverloadedError, match="full"):
             fill_disk(other_table)
-        table.delete(ids=photos["id"].to_pylist()[::2])
-        with pytest.raises(pinrank.OverloadedError, match=f"smaller steps while .*{blocker}"):
-            table.compact(purge=True)
-        portraits = cluster.connect_client().open_table("portraits")
-        portraits.wait_for_erasure(portraits.erase([0])["erasure_id"], timeout_seconds=60)
+        yield cluster
+
+
+def erase_portrait(cluster):
+    portraits = cluster.connect_client().open_table("portraits")
+    portraits.wait_for_erasure(portraits.erase([0])["erasure_id"], timeout_seconds=60)
+
+
+@pytest.mark.parametrize("blocker", ["retention", "tag"])
+def test_refused_purge_leaves_the_reserve_to_an_erasure(full_cluster, blocker):
+    table = full_cluster.connect_client(retry_timeout=1).open_table("photos")
+    if blocker == "tag":
+        table.create_tag("before")
+        table.set_retention(versions=1, seconds=0)
+    table.delete(ids=DELETED_IDS)
+    with pytest.raises(pinrank.OverloadedError, match=f"smaller steps while .*{blocker}"):
+        table.compact(purge=True)
+    erase_portrait(full_cluster)
+
+
+def test_erasure_finishes_beside_overlapping_leases(full_cluster):
+    table = full_cluster.connect_client().open_table("photos")
+    snapshots = [table.pin()]
+    erasure_id = table.erase(DELETED_IDS)["erasure_id"]
+
+    def replace_lease():
+        snapshots.append(table.pin())
+        with snapshots.pop(0) as snapshot:
+            assert snapshot.get([1], columns=["image"]).to_arrow()["image"][0] == PHOTOS["image"][1]
+        return table.describe_erasure(erasure_id)["state"] == "finished"
+
+    wait_until(replace_lease, timeout=120)
+    snapshots.pop().release()
+    images = PHOTOS["image"].to_pylist()
+    assert not any(find_files([full_cluster.data_directory], image) for image in images[::20])
+    rows = table.scan(columns=["image"]).to_arrow().sort_by("id")
+    assert rows["image"].to_pylist() == images[1::2]
+
+
+@pytest.mark.parametrize("is_lease_newer", [False, True])
+def test_erasure_beside_a_long_lease_leaves_the_reserve_to_another(full_cluster, is_lease_newer):
+    table = full_cluster.connect_client().open_table("photos")
+    snapshot = table.pin()
+    erasure_id = table.erase(DELETED_IDS)["erasure_id"]
+    if is_lease_newer:
+        with snapshot:
+            snapshot = table.pin()
+    with snapshot:
+        blocker = f"holds version {snapshot.version}"
+        wait_until(lambda: blocker in str(table.describe_erasure(erasure_id)["blockers"]))
+        erase_portrait(full_cluster)
+    table.wait_for_erasure(erasure_id, timeout_seconds=120)

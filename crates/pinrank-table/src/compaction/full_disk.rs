@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use pinrank_catalog::Revision;
 use pinrank_core::{Error, ErrorCode, FileId, Result};
+use tokio::sync::watch;
 
 use super::Policy;
 use super::packs::find_sparse_packs;
@@ -12,16 +13,20 @@ use crate::{SnapshotSelector, TableSelector, TableWriter};
 
 const MAX_PACKS_PER_JOB: usize = 64;
 
-#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum PurgeKind {
     /// Earlier versions expire by the table's retention rule.
     Manual,
     /// Earlier versions expire whatever that rule is.
-    Erasure,
+    Erasure {
+        /// The first version that includes the takedown.
+        version: u64,
+        /// Receives the leases that the purge is waiting for.
+        blockers: watch::Sender<Vec<String>>,
+    },
 }
 
-pub(super) struct IncrementalPurge {
-    kind: PurgeKind,
+pub(super) struct IncrementalPurge<'a> {
+    kind: &'a PurgeKind,
     /// The `OVERLOADED` error of the ordinary jobs.
     cause: Error,
 }
@@ -32,7 +37,7 @@ impl TableWriter {
     pub(super) async fn purge_incrementally(
         &self,
         table: TableSelector<'_>,
-        kind: PurgeKind,
+        kind: &PurgeKind,
         cause: Error,
     ) -> Result<()> {
         let (tables, purge) = (&self.context.tables, &IncrementalPurge { kind, cause });
@@ -67,31 +72,45 @@ impl TableWriter {
     ///
     /// It refuses a job whose sources could not be collected afterwards. The output would stay in
     /// the disks' reserve, which repairs and the erasures of other tables need.
+    ///
+    /// Steady readers always have a lease. So an erasure accepts those that follow its takedown, and
+    /// waits after each job for the leases of its sources. A lease thus keeps those of only one job.
     pub(super) async fn run_job_with_collection(
         &self,
         table: TableSelector<'_>,
-        purge: &IncrementalPurge,
+        purge: &IncrementalPurge<'_>,
         segments: Option<BTreeSet<FileId>>,
         packs: BTreeSet<FileId>,
     ) -> Result<()> {
-        let (tables, ignores_retention) = (&self.context.tables, purge.kind == PurgeKind::Erasure);
+        let tables = &self.context.tables;
+        let erasure_version = match purge.kind {
+            PurgeKind::Manual => None,
+            PurgeKind::Erasure { version, .. } => Some(*version),
+        };
         let run_job = || async {
-            if let Some(blocker) = tables.find_collection_blocker(table, ignores_retention).await? {
+            if let Some(blocker) = tables.find_collection_blocker(table, erasure_version).await? {
                 return Err(Error::overloaded(format!(
                     "{}; table '{}' cannot be purged in smaller steps while {blocker}",
                     purge.cause.message, table.name
                 )));
             }
             let (segments, packs) = (segments.clone(), packs.clone());
-            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true }).await
+            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true })
+                .await?;
+            match purge.kind {
+                PurgeKind::Manual => Ok(()),
+                PurgeKind::Erasure { blockers, .. } => {
+                    tables.wait_for_earlier_leases(table, blockers).await
+                }
+            }
         };
         match run_job().await {
             Err(error) if error.code == ErrorCode::Overloaded => {}
-            outcome => return outcome.map(drop),
+            outcome => return outcome,
         }
         // This waits for the fence of the failed upload, whose tombstones the collection then applies.
         tables.storage().list_upload_blockers(Revision::MAX).await?;
-        tables.collect_replaced_files(table, ignores_retention).await?;
-        run_job().await.map(drop)
+        tables.collect_replaced_files(table, erasure_version.is_some()).await?;
+        run_job().await
     }
 }

@@ -57,7 +57,7 @@ impl TableWriter {
             None => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
         };
         for &policy in passes {
-            match (self.run_compaction(table, policy).await, purge) {
+            match (self.run_compaction(table, policy).await, &purge) {
                 (Err(error), Some(kind)) if error.code == ErrorCode::Overloaded => {
                     self.purge_incrementally(table, kind, error).boxed().await?
                 }
@@ -108,7 +108,7 @@ impl TableWriter {
         &self,
         table: TableSelector<'_>,
         policy: Policy,
-        incremental_purge: Option<&IncrementalPurge>,
+        incremental_purge: Option<&IncrementalPurge<'_>>,
     ) -> Result<()> {
         let (tables, is_disk_full) = (&self.context.tables, incremental_purge.is_some());
         let mut packs = BTreeSet::new();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pinrank_catalog::Revision;
 use pinrank_core::{ErrorCode, Result, TableId};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,14 +55,23 @@ impl TableWriter {
     }
 
     /// Advances the `erasures` of one table as far as possible. They share each step. A purge can
-    /// take hours, so those that are past it go first.
+    /// take hours or wait for a lease, so those that are past it go first, and continue beside it.
     async fn advance_erasures(self, mut erasures: Vec<Erasure>) {
         let tables = &self.context.tables;
         tables.finish_erasures(&mut erasures).await;
         let mut purged =
             Vec::from_iter(erasures.extract_if(.., |erasure| erasure.stage == Stage::Purging));
         if !purged.is_empty() {
-            let outcome = self.purge_table(&mut purged).await;
+            let finish_earlier_erasures = async {
+                loop {
+                    sleep(RETRY_INTERVAL).await;
+                    tables.finish_erasures(&mut erasures).await;
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = self.purge_table(&mut purged) => outcome,
+                outcome = finish_earlier_erasures => outcome,
+            };
             tables.record_failure(outcome, &mut purged).await;
             tables.finish_erasures(&mut purged).await;
         }
@@ -90,7 +100,19 @@ impl TableWriter {
         // The purge then removes every patch with an older key, so those keys become garbage.
         let table = TableSelector::with_id(&name, erasures[0].status.table_id);
         self.commit_mutation(table, Mutation::ReplaceValueKey).await?;
-        self.run_passes(table, Some(PurgeKind::Erasure)).await?;
+        let (blockers, mut blocker_updates) = watch::channel(Vec::new());
+        let kind = PurgeKind::Erasure { version: erasures[0].status.version, blockers };
+        let record_blockers = async {
+            while blocker_updates.changed().await.is_ok() {
+                let blockers = blocker_updates.borrow_and_update().clone();
+                for erasure in erasures.iter_mut() {
+                    // The update after the purge reports a failure that lasts.
+                    let _ =
+                        erasure.update(tables.catalog(), Stage::Purging, blockers.clone()).await;
+                }
+            }
+        };
+        tokio::join!(self.run_passes(table, Some(kind)), record_blockers).0?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {
             return Ok(());

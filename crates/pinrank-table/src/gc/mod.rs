@@ -22,8 +22,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use pinrank_catalog::Revision;
 use pinrank_core::api::{GarbageReport, Retention};
-use pinrank_core::{Error, ErrorCode, Result, TableId};
-use tokio::sync::Mutex;
+use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::live_files::LiveFileCache;
@@ -38,6 +38,8 @@ use crate::{SnapshotSelector, TableSelector, Tables, metrics};
 
 /// How long a collection waits for running requests to release versions below the floor.
 const RANGE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long a node keeps the planner of a table that it does not collect.
 const PLANNER_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -84,20 +86,59 @@ impl Tables {
     }
 
     /// Describes a lease, a tag or a retention rule that may keep files which a commit replaces.
+    /// With `erasure_version`, it ignores the retention rule and the leases from that version on.
     pub(crate) async fn find_collection_blocker(
         &self,
         table: TableSelector<'_>,
-        ignores_retention: bool,
+        erasure_version: Option<u64>,
     ) -> Result<Option<String>> {
         let log = self.open_log(self.read_selected_head(table).await?.table_id);
         let view = log.read_view().await?;
         let Retention { versions, seconds } = view.state.retention;
-        if ignores_retention || (versions, seconds) == (1, 0) {
-            return Ok(view.holds.first().map(ToString::to_string));
+        if erasure_version.is_some() || (versions, seconds) == (1, 0) {
+            let blocker = view.holds.iter().find(|hold| {
+                hold.get_terms().is_none()
+                    || erasure_version.is_none_or(|version| hold.snapshot.version < version)
+            });
+            return Ok(blocker.map(ToString::to_string));
         }
         Ok(Some(format!(
             "its retention is {versions} versions and {seconds} seconds, instead of 1 and 0"
         )))
+    }
+
+    /// Returns when no lease holds a segment that was replaced before the call, and sends those
+    /// leases to `blockers` meanwhile. If there is one, the other versions with such a segment expire.
+    pub(crate) async fn wait_for_earlier_leases(
+        &self,
+        table: TableSelector<'_>,
+        blockers: &watch::Sender<Vec<String>>,
+    ) -> Result<()> {
+        let (head, removal_version) = self.read_last_removal(table).await?;
+        let log = self.open_log(head.table_id);
+        loop {
+            let mut leases = log.read_view().await?.holds;
+            leases.retain(|hold| {
+                hold.get_terms().is_some() && hold.snapshot.version < removal_version
+            });
+            let previous_blockers =
+                blockers.send_replace(leases.iter().map(ToString::to_string).collect());
+            if leases.is_empty() {
+                return Ok(());
+            }
+            if previous_blockers.is_empty()
+                && let Err(error) = self.collect_replaced_files(table, true).await
+            {
+                tracing::warn!(%error, "cannot collect the files that a purge has replaced");
+            }
+            sleep(LEASE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the head of `table`, and the last version that removed a segment.
+    async fn read_last_removal(&self, table: TableSelector<'_>) -> Result<(SnapshotId, u64)> {
+        let pin = self.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        Ok((pin.snapshot().id, pin.snapshot().summary.last_removal_version))
     }
 
     /// Collects `table`. With `ignores_retention`, every version with a replaced segment expires.
@@ -106,10 +147,7 @@ impl Tables {
         table: TableSelector<'_>,
         ignores_retention: bool,
     ) -> Result<()> {
-        let pin = self.pin_selected_table(table, SnapshotSelector::Latest).await?;
-        let (head, removal_version) =
-            (pin.snapshot().id, pin.snapshot().summary.last_removal_version);
-        drop(pin);
+        let (head, removal_version) = self.read_last_removal(table).await?;
         let min_floor = if ignores_retention { removal_version } else { 0 };
         self.expire_versions(&self.open_log(head.table_id), head.version, min_floor).await?;
         self.storage().apply_tombstones().await.map(drop)
