@@ -13,3 +13,4 @@ has a lease or a tag, or, outside an erasure, a retention above 1 version and 0 
 **Test:** `test_refused_purge_leaves_the_reserve_to_an_erasure`, and the third case of `test_purge_of_many_packs_frees_a_full_disk`.
 
 **Cost:** Such a purge is refused even if all its small jobs would fit. A purge whose ordinary jobs fit is not affected.
+The refusal [starved erasures beside steady readers](bug-leases-starve-erasure-on-full-disk.md), so they now accept newer leases.

@@ -21,3 +21,21 @@ which look like newer files, or if a damaged catalog key fails the whole listing
 
 **Rejected:** Recording the deletion only if the store has a file above the catalog's revision. A start advances the revision, so it would miss
 the first writes after a backup.
+
+## A late S3 worker, or a restarted search node
+
+**Found by:** An independent model that tested that fix.
+
+**Cause:** The search marks the workers that do not answer, and a node that starts with local files records a pending deletion. Neither ended
+without a complete listing, because an unlisted cached file may be dead.
+
+**Fix:** A cache needs no proof. Once listings have been incomplete for 10 maintenance intervals, a marked S3 worker evicts all its unlisted files.
+If only packs can be missing from the listing, the other caches evict theirs too.
+
+**Test:** `late_s3_worker_is_no_blocker_although_a_pack_list_is_unreadable`, `restarted_cache_is_swept_although_a_pack_list_is_unreadable`.
+
+**Cost:** Those nodes download the packs and the referenced objects behind the unreadable file again.
+
+**Open:** An unreadable checkpoint or log entry hides segments, which a search node may be serving and may be unable to load again. Evicting them
+could turn a blocked erasure into an outage, so it still blocks: `restarted_cache_is_no_blocker_although_a_checkpoint_is_unreadable` is expected
+to fail. Without a store, a marked worker's files are durable copies, and cannot be evicted either.
