@@ -1,16 +1,16 @@
-# A required column can fail the check of a JSON dataset's keys
+# A required column failed the check of a JSON dataset's keys
 
 **Found by** an independent model that tested the Python client.
 
-**How it showed.** With a `schema` that casts a non-nullable column, an unselected key of several types raises "a required field was null".
+**How it showed.** With a `schema` that casts a non-nullable column, an unselected key of several types raised "a required field was null".
 Our check for late keys caused it.
 
-**Cause.** The check's second parse gives that column the null type, and keeps it required.
+**Cause.** The check's second parse sets that column to null, and kept it required.
 
-**Fix.** Open. To try: make the fields of that parse nullable.
+**Fix.** The fields of that parse are nullable.
 
-**Test.** `test_unselected_json_key_may_have_several_types_beside_a_required_column` is an expected failure.
+**Test.** `test_unselected_json_key_may_have_several_types_beside_a_required_column`.
 
-**Cost.** None yet.
+**Cost.** None.
 
 **Wrong guess.** We had tried only inferred schemas, whose fields are nullable.

@@ -4,6 +4,7 @@ A dataset has its first file's schema by default. pyarrow fills a column that a 
 nulls, drops one that the schema lacks, and casts the others to the schema's types.
 """
 
+import contextlib
 import io
 import json
 import re
@@ -75,6 +76,7 @@ def _scan_fragments(
     is_selection = set(projected_names) <= set(dataset_types)
     input_names = set(projected_names if is_selection else dataset_types)
     explicit_names, checked_file = None, None
+    rounded_values: dict[str, set[float]] = {}
     for batch, fragment in scanner.scan_batches():
         if _is_json(fragment) and fragment.filesystem is None and fragment.buffer is None:
             raise InvalidArgumentError(
@@ -92,12 +94,17 @@ def _scan_fragments(
             if name in input_names and not _is_read_exactly(
                 fragment, batch, name, dataset_types[name], fill_omitted, is_explicit
             ):
-                difference = f"has column {name!r} as {file_types[name]}, not {dataset_types[name]}"
-                raise _create_file_error(fragment, difference)
-        if _is_json(fragment) and checked_file != (fragment.path, fragment.buffer):
+                raise _create_type_error(fragment, name, dataset_types[name])
+        if _is_text(fragment) and checked_file != (fragment.path, fragment.buffer):
             reads_all_columns = projected_names == schema.names and explicit_names <= input_names
-            _check_json_keys(fragment, schema, input_names, explicit_names, reads_all_columns)
+            if _is_json(fragment):
+                _check_json_keys(fragment, schema, input_names, explicit_names, reads_all_columns)
+            if source is scanner:
+                rounded_values = _read_rounded_values(fragment, scanner, explicit_names)
             checked_file = (fragment.path, fragment.buffer)
+        for name, values in rounded_values.items():
+            if _is_text(fragment) and _may_derive_from(batch, values, schema):
+                raise _create_type_error(fragment, name, dataset_types[name])
         omitted_names = (
             set() if fill_omitted else set(dataset_types) - {*file_types, *partition_keys}
         )
@@ -111,6 +118,10 @@ def _scan_fragments(
 
 def _is_json(fragment: Any) -> bool:
     return isinstance(getattr(fragment, "format", None), ds.JsonFileFormat)
+
+
+def _is_text(fragment: Any) -> bool:
+    return isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
 
 
 def _check_json_keys(
@@ -155,6 +166,8 @@ def _read_json_fields(
     fragment: Any, schema: pa.Schema, checked_names: set[str]
 ) -> Iterator[pa.Field]:
     """Yield the fields of `schema`, extended with the other keys, for each chunk of a JSON file."""
+    # `_select_values` may set a required column to null.
+    schema = pa.schema(field.with_nullable(True) for field in schema)
     parse_options = pyarrow.json.ParseOptions(schema, newlines_in_values=True)
     filesystem = fragment.filesystem
     # Unlike `open`, `open_input_stream` decompresses.
@@ -200,6 +213,11 @@ def _create_file_error(fragment: Any, difference: str) -> InvalidArgumentError:
     )
 
 
+def _create_type_error(fragment: Any, name: str, target: pa.DataType) -> InvalidArgumentError:
+    source = fragment.physical_schema.field(name).type
+    return _create_file_error(fragment, f"has column {name!r} as {source}, not {target}")
+
+
 def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
     """Return whether a column of `batch` is all null, but cannot be the file's column of its name.
 
@@ -222,11 +240,13 @@ def _is_read_exactly(
 ) -> bool:
     source = fragment.physical_schema.field(name).type
     # Text is parsed as the dataset's type, whatever type the file alone would suggest.
-    is_text = isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
+    is_text = _is_text(fragment)
     if is_text and not is_explicit:
         # A scanner does not expose the new name of a renamed column.
         columns = [batch[name]] if name in batch.schema.names else batch.columns
-        if any(column.type == target and _may_be_rounded(column, source) for column in columns):
+        if any(
+            column.type == target and _find_rounded_values(column, source) for column in columns
+        ):
             return False
     is_complete = fill_omitted or not _lacks_struct_field(source, target, is_text)
     if is_complete and (is_explicit or _is_exact_cast(source, target, is_text)):
@@ -234,18 +254,84 @@ def _is_read_exactly(
     return not fragment.count_rows(filter=ds.field(name).is_valid())
 
 
-def _may_be_rounded(values: pa.Array, source: pa.DataType) -> bool:
-    """Return whether `values` has a float of 2^53 or more where `source` may have integers."""
-    if pa.types.is_struct(values.type) and pa.types.is_struct(source):
-        fields = _get_column_types(source)
-        names = set(fields) & set(_get_column_types(values.type))
-        return any(_may_be_rounded(values.field(name), fields[name]) for name in names)
-    if pa.types.is_list(values.type) and pa.types.is_list(source):
-        return _may_be_rounded(values.flatten(), source.value_type)
-    return bool(
-        pa.types.is_floating(values.type)
-        and (pa.types.is_integer(source) or pa.types.is_null(source))
-        and pc.any(pc.greater_equal(pc.abs(values), 2.0**53)).as_py()
+def _iterate_leaves(values: pa.Array, source: pa.DataType) -> Iterator[pa.Array]:
+    """Yield the innermost arrays of `values` where a text file of type `source` may have integers.
+
+    `source` describes only the file's first block, so a null or absent field can have any type.
+    """
+    if pa.types.is_struct(values.type):
+        fields = _get_column_types(source) if pa.types.is_struct(source) else {}
+        for field, child in zip(values.type, values.flatten(), strict=True):
+            yield from _iterate_leaves(child, fields.get(field.name, pa.null()))
+    elif pa.types.is_list(values.type):
+        item_type = source.value_type if pa.types.is_list(source) else pa.null()
+        yield from _iterate_leaves(values.flatten(), item_type)
+    elif pa.types.is_integer(source) or pa.types.is_null(source):
+        yield values
+
+
+def _list_converted_leaves(values: pa.Array, source: pa.DataType) -> list[pa.Array]:
+    return [leaf for leaf in _iterate_leaves(values, source) if pa.types.is_floating(leaf.type)]
+
+
+def _find_large_numbers(values: pa.Array) -> set[float]:
+    """Return the numbers in `values` whose magnitude is 2^53 or more."""
+    if not (pa.types.is_floating(values.type) or pa.types.is_integer(values.type)):
+        return set()
+    magnitudes = pc.abs(values.cast(pa.float64(), safe=False))
+    return set(values.filter(pc.greater_equal(magnitudes, 2.0**53)).to_pylist())
+
+
+def _find_rounded_values(values: pa.Array, source: pa.DataType) -> set[float]:
+    """Return the floats in `values` that may be rounded integers of a file of type `source`."""
+    return set().union(*map(_find_large_numbers, _list_converted_leaves(values, source)))
+
+
+def _read_rounded_values(
+    fragment: Any, scanner: ds.Scanner, explicit_names: set[str]
+) -> dict[str, set[float]]:
+    """Apply `_find_rounded_values` to a text file's columns, which a scanner may not return."""
+    schema, file_types = scanner.dataset_schema, _get_column_types(fragment.physical_schema)
+    names = [
+        field.name
+        for field in schema
+        if field.name in file_types
+        and field.name not in explicit_names
+        and _list_converted_leaves(pa.nulls(0, field.type), file_types[field.name])
+    ]
+    rounded_values: dict[str, set[float]] = {}
+    # A second read of a file object would move the scanner's position.
+    if not names or (fragment.filesystem is None and fragment.buffer is None):
+        return rounded_values
+    # The file may need the scanner's own parse options, which it does not expose.
+    with contextlib.suppress(pa.ArrowInvalid):
+        for batch in fragment.to_batches(schema=schema, columns=names):
+            for name in names:
+                if values := _find_rounded_values(batch[name], file_types[name]):
+                    rounded_values.setdefault(name, set()).update(values)
+        if rounded_values and _may_be_selection(scanner.projected_schema, schema):
+            # A selected column may have the same numbers by itself, as IDs and parent IDs do.
+            for batch in fragment.to_batches(schema=schema, columns=scanner.projected_schema.names):
+                for name, values in rounded_values.items():
+                    other_names = [other for other in batch.schema.names if other != name]
+                    values -= _collect_large_numbers(batch.select(other_names))
+    return rounded_values
+
+
+def _may_be_selection(projected_schema: pa.Schema, schema: pa.Schema) -> bool:
+    return _get_column_types(projected_schema).items() <= _get_column_types(schema).items()
+
+
+def _collect_large_numbers(batch: pa.RecordBatch) -> set[float]:
+    leaves = (leaf for column in batch.columns for leaf in _iterate_leaves(column, pa.null()))
+    return set().union(*map(_find_large_numbers, leaves))
+
+
+def _may_derive_from(batch: pa.RecordBatch, values: set[float], schema: pa.Schema) -> bool:
+    """Return whether a scanner may have computed a column of `batch` from the large `values`."""
+    # A column that takes the name and the type of another looks like a selection.
+    return not (
+        _may_be_selection(batch.schema, schema) and values.isdisjoint(_collect_large_numbers(batch))
     )
 
 

@@ -4,6 +4,7 @@ import datetime
 import json
 
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.dataset as ds
 import pyarrow.json
 import pyarrow.parquet as pq
@@ -250,16 +251,88 @@ def test_json_fragment_of_a_file_object_is_refused_with_its_remedy():
     assert read_rows(buffer).to_pylist() == [{"id": 1}]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a null type has no children")
-def test_nested_json_integer_after_nulls_is_not_rounded(tmp_path):
-    (tmp_path / "0").write_text('{"value": [0.5]}\n')
-    (tmp_path / "1").write_text('{"value": null}\n' * 20 + f'{{"value": [{2**53 + 1}]}}\n')
-    file_format = ds.JsonFileFormat(read_options=pyarrow.json.ReadOptions(block_size=64))
+def create_json_dataset(directory, *file_rows):
+    for index, rows in enumerate(file_rows):
+        (directory / str(index)).write_text("".join(json.dumps(row) + "\n" for row in rows))
+    file_format = ds.JsonFileFormat(read_options=pyarrow.json.ReadOptions(block_size=128))
+    return ds.dataset(directory, format=file_format)
+
+
+@pytest.mark.parametrize(
+    ("template", "first_value"),
+    [
+        ("[%s]", None),
+        ("[[%s]]", []),
+        ('{"number": %s}', None),
+        ('[{"number": %s, "unit": "m"}]', [{"unit": "m"}]),
+    ],
+)
+def test_nested_json_integer_after_nulls_is_not_rounded(tmp_path, template, first_value):
+    def read_rows(number):
+        first_row, row = ({"value": json.loads(template % value)} for value in (0.5, number))
+        dataset = create_json_dataset(tmp_path, [first_row], [{"value": first_value}] * 20 + [row])
+        return open_dataset(dataset, False).read_all()
+
+    assert read_rows(2**53 - 1).num_rows == 22
     with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
-        open_dataset(ds.dataset(tmp_path, format=file_format), False).read_all()
+        read_rows(2**53 + 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="the check nulls a cast column")
+@pytest.mark.parametrize(
+    ("template", "columns"),
+    [
+        ("%s", {"value": ds.field("value").cast(pa.int64())}),
+        ("%s", {"text": ds.field("value").cast(pa.string())}),
+        ("%s", {"offset": ds.field("value") - 2.0**53}),
+        ("%s", {"id": ds.field("value").cast(pa.int64())}),
+        ("%s", {"score": ds.field("value")}),
+        ("%s", {"score": ds.field("value"), "value": ds.field("score")}),
+        ('{"number": %s}', {"number": ds.field("value", "number")}),
+        ('{"number": %s}', {"score": ds.field("value", "number")}),
+        pytest.param(
+            "%s",
+            {"value": ds.field("value") - 2.0**53},
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="it looks like a filtered selection",
+            ),
+        ),
+    ],
+)
+def test_json_integer_of_a_computed_column_is_not_rounded(tmp_path, template, columns):
+    def read_rows(number):
+        values = [json.loads(template % value) for value in (1.0, number)]
+        files = ([{"id": 0, "score": 0.5, "value": value}] for value in values)
+        scanner = create_json_dataset(tmp_path, *files).scanner(columns)
+        return open_dataset(scanner, False).read_all()
+
+    assert read_rows(2**53 - 1).num_rows == 2
+    with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
+        read_rows(2**53 + 1)
+
+
+def test_scanner_may_omit_the_column_or_row_of_a_large_json_integer(tmp_path):
+    rows = [{"id": 2**60 + index, "mass": 1e30, "parent": index * 2**60} for index in range(2)]
+    dataset = create_json_dataset(tmp_path, [{"id": 0, "mass": 0.5, "parent": 1.0}], rows)
+    for options, row_count in [
+        ({"columns": ["id", "mass"]}, 3),
+        ({"filter": ds.field("mass") < 1}, 1),
+        ({"columns": ["mass", "parent"], "filter": ds.field("parent") < 2}, 2),
+    ]:
+        assert open_dataset(dataset.scanner(**options), False).read_all().num_rows == row_count
+
+
+def test_renaming_scanner_may_have_its_own_parse_options(tmp_path):
+    (tmp_path / "0").write_text("value\n0.5\n")
+    (tmp_path / "1").write_text("value\n" + "1\n" * 99 + "missing\n")
+    read_options = pyarrow.csv.ReadOptions(block_size=64)
+    dataset = ds.dataset(tmp_path, format=ds.CsvFileFormat(read_options=read_options))
+    options = ds.CsvFragmentScanOptions(pyarrow.csv.ConvertOptions(null_values=["missing"]))
+    scanner = dataset.scanner({"renamed": ds.field("value")}, fragment_scan_options=options)
+    assert open_dataset(scanner, False).read_all().num_rows == 101
+
+
 def test_unselected_json_key_may_have_several_types_beside_a_required_column(tmp_path):
     feed = create_json_feed(tmp_path / "0.json", {"caption": 7})
     embedding = pa.field("embedding", pa.list_(pa.float32()), nullable=False)
