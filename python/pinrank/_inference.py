@@ -91,10 +91,23 @@ def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
         (dtype, dimension_count), *other_forms = {(array.dtype, array.ndim) for array in lists}
         if not other_forms and dimension_count == 1 and dtype.kind in "biuf":
             return pa.array(values)
-    # An item corresponds to no stored item, so it has no field that a null could erase.
-    items = convert_objects(list(itertools.chain.from_iterable(lists)), fill_omitted=True)
+    objects = list(itertools.chain.from_iterable(lists))
     offsets = [0, *itertools.accumulate(0 if value is None else len(value) for value in values)]
+    try:
+        # An item corresponds to no stored item, so it has no field that a null could erase.
+        items = convert_objects(objects, fill_omitted=True)
+    except (ValueError, TypeError, OverflowError):
+        # Pairs of one type stay lists, which the server converts if the column is a map.
+        if not all(map(_is_map_entry, objects)):
+            raise
+        keys, items = (convert_objects(side, True) for side in zip(*objects, strict=True))
+        indexes = [None if value is None else index for index, value in enumerate(values)]
+        return pa.MapArray.from_arrays(offsets, keys, items).take(indexes)
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
+
+
+def _is_map_entry(item: Any) -> bool:
+    return type(item) is tuple and len(item) == 2 and item[0] is not None
 
 
 def _check_python_range(values: Sequence[Any], pandas: Any) -> None:

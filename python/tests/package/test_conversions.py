@@ -217,10 +217,40 @@ def test_lance_blob_column_is_stored_as_its_bytes(client, table_name, tmp_path):
     assert_rows_equal(table.get(range(100), columns=["*"]).to_arrow(), PHOTOS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pinrank.InvalidArgumentError, reason="pairs are inferred as lists"
+@pytest.mark.parametrize(
+    ("key_type", "value_type", "pairs"),
+    [
+        (pa.string(), pa.string(), [("iso", "100"), ("flash", None), ("iso", "200")]),
+        (pa.string(), pa.string(), []),
+        (pa.string(), pa.int8(), [("iso", None)]),
+        (pa.string(), pa.uint64(), [("serial", 2**64 - 1), ("iso", 100)]),
+        (pa.string(), pa.binary(), [("maker", b"\xff")]),
+        (pa.int64(), pa.float64(), [(1, 0.1)]),
+        (pa.int64(), pa.float64(), [(2**53 + 1, 0.1)]),
+        (pa.int8(), pa.bool_(), [(1, True)]),
+        (pa.int8(), pa.decimal128(5, 2), [(1, decimal.Decimal("0.25"))]),
+        (pa.int8(), pa.timestamp("us"), [(1, NOON)]),
+        (pa.date32(), pa.int8(), [(NOON.date(), 1)]),
+        (pa.date32(), pa.timestamp("ns"), [(NOON.date(), NANOSECOND_TIME)]),
+        (pa.string(), pa.list_(pa.string()), [("tags", ["sea", "pier"])]),
+        (pa.string(), pa.struct({"x": pa.int8()}), [("focus", {"x": 1})]),
+        (pa.string(), pa.map_(pa.string(), pa.string()), [("exif", [("iso", "100")]), ("gps", [])]),
+    ],
 )
-def test_map_is_written_back_from_dictionaries(create_column):
+def test_map_is_written_back_from_dictionaries(create_column, key_type, value_type, pairs):
+    table = create_column(pa.map_(key_type, value_type))
+    table.merge([{"id": 0, "value": None}, {"id": 1, "value": pairs}])
+    assert read_values(table) == [None, pairs]
+    rows = table.get([1], columns=["*"]).to_arrow().to_pylist()
+    table.upsert([rows[0] | {"id": 0}, rows[0] | {"value": []}])
+    assert read_values(table) == [pairs, []]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [["ab"], [("a", "b", "c")], [("a",)], [None], [("a", "b"), None], [(None, "b")], [("a", 1)]],
+)
+def test_list_of_invalid_pairs_is_not_a_map(create_column, value):
     table = create_column(pa.map_(pa.string(), pa.string()))
-    table.merge([{"id": 0, "value": [("iso", "100")]}])
-    assert read_values(table) == [[("iso", "100")], None]
+    with pytest.raises(pinrank.InvalidArgumentError, match="column 'value'"):
+        table.merge([{"id": 0, "value": value}])

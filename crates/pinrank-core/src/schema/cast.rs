@@ -5,12 +5,13 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, LargeListArray, MapArray, StructArray, UInt64Array, new_null_array,
 };
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
-use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Fields};
+use arrow::datatypes::{ArrowNativeType, DataType, Field, FieldRef, Fields};
 use arrow::error::ArrowError;
 
 use super::scalar_cast::{cast_scalars, is_same_family};
-use super::types::{create_type_error, get_list_item};
+use super::types::{create_type_error, get_decoded_type, get_list_item};
 use crate::Error;
 use crate::scalar::get_decimal_scale;
 
@@ -63,6 +64,7 @@ pub(crate) fn cast_losslessly(array: &ArrayRef, target: &DataType) -> Result<Arr
     match (source, target) {
         (DataType::Struct(_), DataType::Struct(fields)) => cast_struct(array.as_struct(), fields),
         (DataType::Map(..), DataType::Map(entries, _)) => cast_map(array, entries),
+        (_, DataType::Map(entries, _)) if may_hold_pairs(source) => cast_pairs(array, entries),
         _ if is_same_family(source, target) => cast_scalars(array, target),
         _ => Err(create_type_error(target, source).into()),
     }
@@ -161,10 +163,44 @@ fn cast_struct(array: &StructArray, fields: &Fields) -> Result<ArrayRef, ValueEr
     Ok(Arc::new(StructArray::try_new(fields.clone(), children, array.nulls().cloned())?))
 }
 
+/// Returns whether `source` is a list of lists, or the type that empty lists are inferred as.
+fn may_hold_pairs(source: &DataType) -> bool {
+    let item_type = get_list_item(source).map(|item| item.data_type());
+    item_type.is_some_and(|item_type| item_type.is_null() || get_list_item(item_type).is_some())
+}
+
+/// Converts lists of `[key, value]` lists to maps. A client cannot tell the two apart in Python objects.
+fn cast_pairs(array: &ArrayRef, target_entries: &FieldRef) -> Result<ArrayRef, ValueError> {
+    let lists = compact_children(&convert_to_large_list(array)?)?.as_list::<i64>().clone();
+    let (_, offsets, pairs, nulls) = lists.into_parts();
+    let item_type =
+        get_list_item(pairs.data_type()).map_or(&DataType::Null, |item| item.data_type());
+    let pair_type = DataType::new_fixed_size_list(get_decoded_type(item_type).clone(), 2, true);
+    let pairs = cast_to_field(&pairs, &Field::new_list_field(pair_type, false).into())
+        .map_err(|error| error.map_to_parent_row(&offsets))?;
+    let items = pairs.as_fixed_size_list().values();
+    let take_items = |start: u64| {
+        take(items, &UInt64Array::from_iter_values((start..items.len() as u64).step_by(2)), None)
+    };
+    i32::try_from(pairs.len()).map_err(|_| ArrowError::OffsetOverflowError(pairs.len()))?;
+    let offsets = OffsetBuffer::from_lengths(offsets.lengths());
+    create_map(vec![take_items(0)?, take_items(1)?], offsets, nulls, target_entries)
+}
+
 fn cast_map(array: &ArrayRef, target_entries: &FieldRef) -> Result<ArrayRef, ValueError> {
     let (_, offsets, entries, nulls, _) = compact_children(array)?.as_map().clone().into_parts();
+    create_map(entries.columns().to_vec(), offsets, nulls, target_entries)
+}
+
+/// `columns` are the keys and the values of all entries.
+fn create_map(
+    columns: Vec<ArrayRef>,
+    offsets: OffsetBuffer<i32>,
+    nulls: Option<NullBuffer>,
+    target_entries: &FieldRef,
+) -> Result<ArrayRef, ValueError> {
     // Producers disagree on the names of the key and value fields.
-    let pair = Vec::from_iter(["key", "value"].into_iter().zip(entries.columns().to_vec()));
+    let pair = Vec::from_iter(["key", "value"].into_iter().zip(columns));
     let entries: ArrayRef = Arc::new(StructArray::try_from(pair)?);
     let entries = cast_to_field(&entries, target_entries)
         .map_err(|error| error.map_to_parent_row(&offsets))?;
