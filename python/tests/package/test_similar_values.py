@@ -43,13 +43,28 @@ def test_write_of_a_similar_value_is_no_repeat(client, table_name, row_pair):
         table.upsert(row_pair[1], request_id="edit")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an update's hash sorts every JSON object"
+MAP_TYPE = pa.map_(pa.string(), pa.struct({"x": pa.int8(), "y": pa.int8()}))
+
+
+@pytest.mark.parametrize("keys", ["ab", "ba"])
+@pytest.mark.parametrize(
+    ("data_type", "wrap_map"),
+    [
+        (MAP_TYPE, lambda entries: entries),
+        (pa.list_(MAP_TYPE), lambda entries: [None, entries]),
+        (pa.struct({"tags": MAP_TYPE}), lambda entries: {"tags": entries}),
+        (pa.map_(pa.string(), MAP_TYPE), lambda entries: {"tags": entries}),
+        (pa.map_(pa.int8(), MAP_TYPE), lambda entries: [(1, entries)]),
+    ],
 )
-def test_update_with_a_reordered_map_is_no_repeat(client, table_name):
-    maps = pa.array([None], pa.map_(pa.string(), pa.int8()))
-    rows = create_rows(np.arange(1), np.ones((1, 1)), value=maps)
+def test_update_with_a_reordered_map_is_no_repeat(client, table_name, data_type, wrap_map, keys):
+    def update_map(keys, field_names):
+        entries = {key: dict.fromkeys(field_names, 1) for key in keys}
+        return table.update({"value": wrap_map(entries)}, ids=[0], request_id="edit")
+
+    rows = create_rows(np.arange(1), np.ones((1, 1)), value=pa.array([None], data_type))
     table = client.create_table(table_name, rows, vector_column="embedding")
-    table.update({"value": {"a": 1, "b": 2}}, ids=[0], request_id="edit")
+    acknowledgment = update_map(keys, "yx")
     with pytest.raises(pinrank.AlreadyExistsError):
-        table.update({"value": {"b": 2, "a": 1}}, ids=[0], request_id="edit")
+        update_map(keys[::-1], "xy")
+    assert update_map(keys, "xy") == update_map(keys, "yx") == acknowledgment

@@ -20,10 +20,11 @@ use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
-use super::validation::{extend_schema, has_large_values};
+use super::validation::{extend_schema, has_large_values, hash_map_order};
 use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
+use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;
 use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
 
@@ -34,6 +35,7 @@ pub(super) struct Change {
     pub request: Arc<WriteRequest>,
     /// The schema that everything below was derived from.
     schema: Arc<TableSchema>,
+    pub map_order: Option<Fingerprint>,
     files: WriteFiles,
     parts: Vec<Part>,
     placement: SegmentPlacement,
@@ -116,6 +118,7 @@ impl Change {
             SegmentPlacement::new(writer.pending_segments.get_or_create(request.table_id));
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
         let mut change = Self {
+            map_order: hash_map_order(&request, &schema),
             writer,
             request,
             schema,

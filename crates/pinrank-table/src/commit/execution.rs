@@ -16,7 +16,7 @@ use super::change::Change;
 use super::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
-use super::request_log::{RequestRecord, RequestState, mark_outcome_unknown};
+use super::request_log::{RequestState, mark_outcome_unknown};
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
 
@@ -50,7 +50,7 @@ impl TableWriter {
             };
             match refusal.await {
                 Ok(None) => return result,
-                Ok(Some(record)) => result = self.acknowledge_request(record, request).await,
+                Ok(Some(record)) => result = record.acknowledge_request(self, request).await,
                 Err(error) => result = Err(error),
             }
         }
@@ -98,7 +98,7 @@ impl TableWriter {
                     }
                 }
                 Ok(Some(record)) = find_record, if request.mutation.count_ids().is_none() => {
-                    return self.acknowledge_request(record, request).await;
+                    return record.acknowledge_request(self, request).await;
                 }
             }
         }
@@ -110,7 +110,7 @@ impl TableWriter {
             .await;
             let pin = pin?;
             if let Some(record) = record? {
-                return self.acknowledge_request(record, request).await;
+                return record.acknowledge_request(self, request).await;
             }
             let error =
                 match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
@@ -119,7 +119,7 @@ impl TableWriter {
                 };
             // Another execution of the request may have caused the refusal by committing.
             if let Some(record) = key.read_record(tables.catalog()).await? {
-                return self.acknowledge_request(record, request).await;
+                return record.acknowledge_request(self, request).await;
             }
             // A node that was paused may have lost its lease, and with it the files that it read.
             if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
@@ -176,7 +176,7 @@ impl TableWriter {
             match outcome {
                 Outcome::Committed(acknowledgment) => return Ok(acknowledgment),
                 Outcome::Recorded(record) => {
-                    return self.acknowledge_request(record, request).await;
+                    return record.acknowledge_request(self, request).await;
                 }
                 Outcome::Stale => {
                     metrics::count_retry("stale");
@@ -205,14 +205,6 @@ impl TableWriter {
         }
     }
 
-    async fn acknowledge_request(
-        &self,
-        record: RequestRecord,
-        request: &WriteRequest,
-    ) -> Result<Acknowledgment> {
-        record.acknowledge_repeat(self, &request.table_name, request.fingerprint).await
-    }
-
     /// Fails if an upload of `change` is closed, unless a commit of the same write closed it.
     async fn check_uploads(&self, change: &Change) -> Result<Option<Acknowledgment>> {
         let (request, compares) = (&change.request, change.list_upload_compares());
@@ -221,7 +213,7 @@ impl TableWriter {
         }
         match request.get_key().read_state(self.context.tables.catalog(), compares).await? {
             RequestState::Recorded(record) => {
-                self.acknowledge_request(record, request).await.map(Some)
+                record.acknowledge_request(self, request).await.map(Some)
             }
             RequestState::Pending => Ok(None),
             RequestState::Refused => Err(Error::unavailable(

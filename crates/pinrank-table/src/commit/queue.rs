@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pinrank_catalog::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
 use pinrank_core::api::Acknowledgment;
@@ -309,18 +310,19 @@ impl TableQueue {
             members.iter_mut().zip(first_sequence..)
         {
             (acknowledgment.version, acknowledgment.sequence) = (version, sequence);
-            let (key, fingerprint) =
-                (submission.change.request.get_key(), submission.change.request.fingerprint);
-            let table_digest =
-                TableDigest::with_cached_key(tables, draft.current(), fingerprint).await;
+            let (change, fingerprint_key) = (&submission.change, &self.writer.fingerprint_key);
+            let (key, snapshot) = (&change.request.get_key(), draft.current());
+            let create_identity = |fingerprint| async move {
+                let table_digest =
+                    TableDigest::with_cached_key(tables, snapshot, fingerprint).await;
+                key.create_identity(fingerprint_key, fingerprint, table_digest)
+            };
+            let identity = create_identity(change.request.fingerprint).await;
+            let map_order = OptionFuture::from(change.map_order.map(create_identity)).await;
+            let record =
+                RequestRecord::new(acknowledgment, identity, map_order, tables.clock().now_ms());
             transaction.compares.push(key.compare_absent());
-            transaction.success.push(key.put_record(
-                acknowledgment,
-                &self.writer.fingerprint_key,
-                fingerprint,
-                table_digest,
-                tables.clock().now_ms(),
-            ));
+            transaction.success.push(key.encode_record(&record));
             transaction.failure.push(key.get_record());
         }
         Ok(append)

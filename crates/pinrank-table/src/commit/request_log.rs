@@ -9,12 +9,15 @@ use pinrank_catalog::{
 use pinrank_core::api::{Acknowledgment, IMPORT_REQUEST_ID_PREFIX};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::TableWriter;
 use super::fence::{InputRefusal, Refusal};
 use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
+use super::replaced_schemas::read_covering_schema;
+use super::request::WriteRequest;
 use super::table_digest::TableDigest;
+use super::validation::hash_map_order;
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
 use crate::keys::TableKeys;
@@ -65,12 +68,22 @@ pub(super) struct RequestRecord {
     acknowledgment: StoredAcknowledgment,
     cluster_time_ms: u64,
     identity: WriteIdentity,
+    /// The [`hash_map_order`] of an update. Earlier builds ignore these trailing bytes.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "decode_map_order")]
+    map_order: Option<WriteIdentity>,
+}
+
+/// Returns `None` at the end of the record.
+fn decode_map_order<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<WriteIdentity>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 /// What a record knows about its write. Format version 2 has the first two variants, and version 4
 /// the first four. Their fingerprints are [`Fingerprint::legacy`].
 #[derive(Serialize, Deserialize)]
-enum WriteIdentity {
+pub(super) enum WriteIdentity {
     /// Format version 1 has no fingerprint.
     Unknown,
     Unkeyed(u64),
@@ -82,13 +95,62 @@ enum WriteIdentity {
     Signed(Option<TableDigest>, KeyedFingerprint),
 }
 
+impl WriteIdentity {
+    /// Returns whether this was derived from `fingerprint`, or `None` if that is unknown.
+    async fn compare_fingerprint(
+        &self,
+        writer: &TableWriter,
+        table_name: &str,
+        fingerprint: Fingerprint,
+    ) -> Result<Option<bool>> {
+        let (key, Fingerprint { current, legacy }) = (&writer.fingerprint_key, fingerprint);
+        let mut is_repeat = match *self {
+            WriteIdentity::Unknown => None,
+            WriteIdentity::Unkeyed(recorded) => Some(recorded == legacy),
+            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(legacy)),
+            WriteIdentity::ImportChunk => Some(true),
+            WriteIdentity::Salted(recorded) => Some(recorded == current),
+            WriteIdentity::Signed(_, recorded) => recorded.is_equal(key.sign_fingerprint(current)),
+        };
+        if let (None, WriteIdentity::Signed(Some(digest), _)) = (is_repeat, self) {
+            let comparison =
+                digest.compare_fingerprint(&writer.context.tables, table_name, fingerprint);
+            is_repeat = comparison.await.map_err(mark_outcome_unknown)?;
+        }
+        Ok(is_repeat)
+    }
+}
+
 impl RequestRecord {
+    pub fn new(
+        acknowledgment: &Acknowledgment,
+        identity: WriteIdentity,
+        map_order: Option<WriteIdentity>,
+        cluster_time_ms: u64,
+    ) -> Self {
+        let Acknowledgment {
+            version,
+            sequence,
+            row_count,
+            absent_count,
+            absent_ids,
+            barred_count,
+            barred_ids,
+        } = acknowledgment.clone();
+        let acknowledgment = (
+            (version, sequence, row_count),
+            [(absent_count, absent_ids), (barred_count, barred_ids)],
+        );
+        Self { acknowledgment, cluster_time_ms, identity, map_order }
+    }
+
     pub fn decode(entry: &KeyValue) -> Result<Self> {
         if entry.value.starts_with(&[1]) {
             let (position, cluster_time_ms) = entry.decode()?;
             let chunk_id = entry.key.rsplit_once("/import-").map(|(_, id)| id.parse::<CommitId>());
             return Ok(Self {
                 acknowledgment: (position, Default::default()),
+                map_order: None,
                 cluster_time_ms,
                 identity: match chunk_id {
                     Some(Ok(_)) => WriteIdentity::ImportChunk,
@@ -112,27 +174,47 @@ impl RequestRecord {
         self.acknowledgment.0.0
     }
 
-    /// Returns the acknowledgment if the write with `fingerprint` is the recorded one.
+    /// Returns the acknowledgment if `request` is the recorded write.
+    pub async fn acknowledge_request(
+        mut self,
+        writer: &TableWriter,
+        request: &WriteRequest,
+    ) -> Result<Acknowledgment> {
+        let (recorded_order, table_name) = (self.map_order.take(), &request.table_name);
+        if let Some(recorded_order) = recorded_order {
+            let schema = read_covering_schema(
+                &writer.context.tables,
+                request.get_table(),
+                self.get_version(),
+            );
+            let schema = Box::pin(schema).await.map_err(mark_outcome_unknown)?;
+            if let Some(order) = hash_map_order(request, &schema)
+                && recorded_order.compare_fingerprint(writer, table_name, order).await?
+                    == Some(false)
+            {
+                return Err(self.create_reuse_error());
+            }
+        }
+        self.acknowledge_repeat(writer, table_name, request.fingerprint).await
+    }
+
+    fn create_reuse_error(&self) -> Error {
+        Error::already_exists(format!(
+            "the request_id belongs to a different write, which was acknowledged at version {}; \
+             this write was not applied and needs a new request_id",
+            self.get_version()
+        ))
+    }
+
+    /// Returns the acknowledgment if the write with `fingerprint` is the recorded one. An update of
+    /// maps is identified by more than that, and needs [`Self::acknowledge_request`].
     pub async fn acknowledge_repeat(
         self,
         writer: &TableWriter,
         table_name: &str,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let (key, Fingerprint { current, legacy }) = (&writer.fingerprint_key, fingerprint);
-        let mut is_repeat = match self.identity {
-            WriteIdentity::Unknown => None,
-            WriteIdentity::Unkeyed(recorded) => Some(recorded == legacy),
-            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(legacy)),
-            WriteIdentity::ImportChunk => Some(true),
-            WriteIdentity::Salted(recorded) => Some(recorded == current),
-            WriteIdentity::Signed(_, recorded) => recorded.is_equal(key.sign_fingerprint(current)),
-        };
-        if let (None, WriteIdentity::Signed(Some(digest), _)) = (is_repeat, &self.identity) {
-            let comparison =
-                digest.compare_fingerprint(&writer.context.tables, table_name, fingerprint);
-            is_repeat = comparison.await.map_err(mark_outcome_unknown)?;
-        }
+        let is_repeat = self.identity.compare_fingerprint(writer, table_name, fingerprint).await?;
         let is_repeat = is_repeat.ok_or_else(|| {
             Error::commit_unknown(format!(
                 "a write with this request_id was acknowledged at version {}, and \
@@ -141,12 +223,8 @@ impl RequestRecord {
                 self.get_version()
             ))
         })?;
-        if !is_repeat {
-            return Err(Error::already_exists(format!(
-                "the request_id belongs to a different write, which was acknowledged at version {}; \
-                 this write was not applied and needs a new request_id",
-                self.get_version()
-            )));
+        if !is_repeat || self.map_order.is_some() {
+            return Err(self.create_reuse_error());
         }
         let (
             (version, sequence, row_count),
@@ -266,30 +344,26 @@ impl RequestKey {
         table_digest: Option<TableDigest>,
         cluster_time_ms: u64,
     ) -> Operation {
-        let Acknowledgment {
-            version,
-            sequence,
-            row_count,
-            absent_count,
-            absent_ids,
-            barred_count,
-            barred_ids,
-        } = acknowledgment.clone();
-        let acknowledgment = (
-            (version, sequence, row_count),
-            [(absent_count, absent_ids), (barred_count, barred_ids)],
-        );
-        let record = RequestRecord {
-            acknowledgment,
-            cluster_time_ms,
-            identity: match self.0.starts_with(KEY_PREFIX) {
-                true => {
-                    WriteIdentity::Signed(table_digest, key.sign_fingerprint(fingerprint.current))
-                }
-                false => WriteIdentity::Salted(fingerprint.current),
-            },
-        };
-        Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record))
+        let identity = self.create_identity(key, fingerprint, table_digest);
+        self.encode_record(&RequestRecord::new(acknowledgment, identity, None, cluster_time_ms))
+    }
+
+    /// Returns the form in which the record under this key stores `fingerprint`.
+    pub fn create_identity(
+        &self,
+        key: &FingerprintKey,
+        fingerprint: Fingerprint,
+        table_digest: Option<TableDigest>,
+    ) -> WriteIdentity {
+        match self.0.starts_with(KEY_PREFIX) {
+            true => WriteIdentity::Signed(table_digest, key.sign_fingerprint(fingerprint.current)),
+            false => WriteIdentity::Salted(fingerprint.current),
+        }
+    }
+
+    /// Returns the operation that stores `record`.
+    pub fn encode_record(&self, record: &RequestRecord) -> Operation {
+        Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, record))
     }
 
     /// Returns the operation that reads the record.
@@ -317,9 +391,7 @@ impl RequestKey {
             if now_ms < record.cluster_time_ms + MIN_RENEWAL_AGE_MS {
                 return outcome;
             }
-            let record = RequestRecord { cluster_time_ms: now_ms, ..record };
-            let put =
-                Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record));
+            let put = self.encode_record(&RequestRecord { cluster_time_ms: now_ms, ..record });
             let transaction =
                 Transaction::new([Compare::mod_revision(&self.0, entry.mod_revision)], [put]);
             // The renewal is no attempt of the write, so its outcome is not the write's.

@@ -11,6 +11,8 @@ use pinrank_core::{Assignments, Error, Result, TableSchema, parse_json_value};
 use serde_json::{Map, Value};
 
 use super::Mutation;
+use super::request::WriteRequest;
+use crate::fingerprint::Fingerprint;
 use pinrank_storage::is_reference_record;
 
 const MAX_SMALL_VALUE_BYTES: u64 = 4 << 20;
@@ -38,6 +40,48 @@ pub(super) fn parse_assignments(
     let row = RecordBatch::try_new(schema.stored_schema().project(&columns)?.into(), arrays)?;
     schema.check_no_records(row.schema_ref(), &row, is_reference_record)?;
     Ok((columns, row))
+}
+
+/// Extends the fingerprint of an update, which sorts every JSON object, with the key order of those
+/// that `schema` makes maps. Returns `None` if none of them has several entries.
+pub(super) fn hash_map_order(request: &WriteRequest, schema: &TableSchema) -> Option<Fingerprint> {
+    let Mutation::Update { values_json, .. } = &*request.mutation else { return None };
+    let nested_fields = schema.arrow_schema().flattened_fields();
+    if !nested_fields.iter().any(|field| matches!(field.data_type(), DataType::Map(..))) {
+        return None;
+    }
+    let (row, mut keys) = (parse_json_value(values_json).ok()?, Vec::new());
+    collect_map_keys(&row, &DataType::Struct(schema.arrow_schema().fields().clone()), &mut keys);
+    let mut fingerprint = request.fingerprint;
+    fingerprint.add_parameter("map keys", &keys);
+    (!keys.is_empty()).then_some(fingerprint)
+}
+
+fn collect_map_keys<'a>(value: &'a Value, data_type: &DataType, keys: &mut Vec<&'a String>) {
+    use DataType::{FixedSizeList, LargeList, List, Struct};
+    match (value, data_type) {
+        (Value::Object(members), DataType::Map(entries, _))
+            if let Struct(pair) = entries.data_type() =>
+        {
+            keys.extend(members.keys().filter(|_| members.len() > 1));
+            members.values().for_each(|value| collect_map_keys(value, pair[1].data_type(), keys));
+        }
+        (
+            Value::Array(items),
+            List(item) | LargeList(item) | FixedSizeList(item, _) | DataType::Map(item, _),
+        ) => {
+            items.iter().for_each(|value| collect_map_keys(value, item.data_type(), keys));
+        }
+        (_, Struct(fields)) => {
+            for (index, field) in fields.iter().enumerate() {
+                // An entry of a map can be a `[key, value]` pair.
+                if let Some(child) = value.get(field.name()).or(value.get(index)) {
+                    collect_map_keys(child, field.data_type(), keys);
+                }
+            }
+        }
+        _ => {}
+    }
 }
 
 fn parse_values(values_json: &str) -> Result<Map<String, Value>> {

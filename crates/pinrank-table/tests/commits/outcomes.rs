@@ -12,7 +12,7 @@ use pinrank_core::ErrorCode;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
+use crate::harness::{Cluster, Node, TABLE, create_batch, create_command, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write};
 
 fn lose_replies(lost_reply_probability: f64) -> FaultConfig {
@@ -183,6 +183,34 @@ async fn a_repeat_may_list_the_fields_of_a_struct_in_another_order() {
     let acknowledgment = update(json!({"b": 2, "a": 1})).await.unwrap();
     assert_eq!(update(json!({"a": 1, "b": 2})).await, Ok(acknowledgment));
     assert_eq!(update(json!({"a": 2, "b": 1})).await.unwrap_err().code, ErrorCode::AlreadyExists);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_must_list_the_entries_of_a_map_in_the_same_order() {
+    let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let map_type =
+        r#"Map("entries": non-null Struct("key": non-null Utf8, "value": Int8), unsorted)"#;
+    node.add_column("tags", map_type, None).await.unwrap();
+    let update = async |node: &Node, [first, second]: [&str; 2]| {
+        let values = json!({"tags": {first: 1, second: 1}});
+        let body = json!({"table": TABLE, "ids": [1], "values": values, "request_id": "edit"});
+        let outcome = node.writer.update(serde_json::from_str(&body.to_string()).unwrap()).await;
+        outcome.map_err(|error| error.code)
+    };
+    let first_outcome = Ok(update(&node, ["b", "a"]).await.unwrap());
+    let check_repeats = async |node: &Node| {
+        assert_eq!(update(node, ["a", "b"]).await, Err(ErrorCode::AlreadyExists));
+        assert_eq!(update(node, ["b", "a"]).await, first_outcome);
+    };
+    check_repeats(&node).await;
+    // After a minute, a refusal rewrites the record.
+    sleep(Duration::from_secs(120)).await;
+    check_repeats(&node).await;
+    node.commit(Write::Restore(1)).await;
+    node.add_column("tags", r#"Struct("a": Int8, "b": Int8)"#, None).await.unwrap();
+    check_repeats(&node).await;
+    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    check_repeats(&cluster.add_node(0).await).await;
 }
 
 #[tokio::test(start_paused = true)]
