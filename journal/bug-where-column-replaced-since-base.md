@@ -10,4 +10,4 @@
 
 **Limit.** Such a name keeps the base's type there, so a predicate that is invalid for that type is refused. Counting it as null would hide the rows that the caller read.
 
-**Test.** `test_replaced_columns.py`.
+**Test.** `test_replaced_columns.py`. Its `test_where_may_be_invalid_for_the_type_of_the_base_version` shows the limit, and is expected to fail.

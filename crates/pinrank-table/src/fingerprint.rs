@@ -343,15 +343,21 @@ mod tests {
             (DataType::Struct(pair.into()), &[r#"{"a": 1}"#, r#"{"b": 1}"#, "{}", "null"]),
             (map.data_type().clone(), &[r#"{"a": 1}"#, r#"{"a": 2}"#, r#"{"b": 1}"#, "{}", "null"]),
         ];
+        let mut legacy_hashes = Vec::new();
         for (data_type, values) in cases {
             let array = parse_values(data_type.clone(), values);
-            let hashes = hash_values(&array, Current);
-            assert_eq!(HashSet::<_>::from_iter(&hashes).len(), values.len(), "{data_type}");
-            for (index, hash) in hashes.into_iter().enumerate() {
-                assert_eq!(hash_values(&array.slice(index, 1), Current), [hash], "{data_type}");
-                let alone = parse_values(data_type.clone(), &values[index..=index]);
-                assert_eq!(hash_values(&alone, Current), [hash], "{data_type}");
+            let distinct_hashes = HashSet::<_>::from_iter(hash_values(&array, Current));
+            assert_eq!(distinct_hashes.len(), values.len(), "{data_type}");
+            legacy_hashes.extend(hash_values(&array, Legacy));
+            for version in [Current, Legacy] {
+                for (index, hash) in hash_values(&array, version).into_iter().enumerate() {
+                    assert_eq!(hash_values(&array.slice(index, 1), version), [hash], "{data_type}");
+                    let alone = parse_values(data_type.clone(), &values[index..=index]);
+                    assert_eq!(hash_values(&alone, version), [hash], "{data_type}");
+                }
             }
         }
+        // Computed with `hash_values` of commit feafbf5, whose records have these hashes.
+        assert_eq!(hash_bytes(legacy_hashes.to_byte_slice()), 0x09e304ef1ab60f6b);
     }
 }

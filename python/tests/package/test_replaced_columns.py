@@ -43,3 +43,12 @@ def test_where_reads_a_new_column_and_one_of_another_type(restored):
     table.add_columns({"rating": pa.int8(), "rank": pa.int16()})
     where = "rating IS NULL AND rank IS NULL AND id = 1"
     assert table.delete(where=where, base_version=base_version).row_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pinrank.InvalidArgumentError, reason="`rank` is an integer in the base"
+)
+def test_where_may_be_invalid_for_the_type_of_the_base_version(restored):
+    table, base_version = restored
+    table.add_columns({"rank": pa.string()})
+    assert table.delete(where="id = 1 OR rank = 'low'", base_version=base_version).row_count == 1

@@ -134,8 +134,8 @@ async fn records_and_fences_with_unkeyed_fingerprints_hold() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_record_with_the_legacy_hashes_of_its_values_holds() {
+/// Merges `[year]` with the request ID under which an earlier release merged `[null]` as sequence 9.
+async fn merge_after_legacy_record(year: Option<i64>) -> Result<u32, ErrorCode> {
     let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     node.add_column("caption", "Utf8", None).await.unwrap();
     node.add_column("years", "List(Int64)", None).await.unwrap();
@@ -154,16 +154,29 @@ async fn a_record_with_the_legacy_hashes_of_its_values_holds() {
     let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
     cluster.catalog.put(&key, encode_versioned_value(2, &record)).await.unwrap();
 
-    for (year, expected) in [(None, Ok(9)), (Some(1), Err(ErrorCode::AlreadyExists))] {
-        let columns: [(_, ArrayRef); _] = [
-            ("id", Arc::new(Int64Array::from(vec![1]))),
-            ("caption", Arc::new(StringArray::from(vec![caption.clone()]))),
-            ("years", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>([Some([year])]))),
-        ];
-        let batches = stream::iter([Ok(RecordBatch::try_from_iter(columns).unwrap())]);
-        let outcome = node.writer.merge(create_command(Some("old")), batches).await;
-        assert_eq!(outcome.map(|commit| commit.sequence).map_err(|error| error.code), expected);
-    }
+    let columns: [(_, ArrayRef); _] = [
+        ("id", Arc::new(Int64Array::from(vec![1]))),
+        ("caption", Arc::new(StringArray::from(vec![caption.clone()]))),
+        ("years", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>([Some([year])]))),
+    ];
+    let batches = stream::iter([Ok(RecordBatch::try_from_iter(columns).unwrap())]);
+    let outcome = node.writer.merge(create_command(Some("old")), batches).await;
+    outcome.map(|commit| commit.sequence).map_err(|error| error.code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_with_the_legacy_hashes_of_its_values_holds() {
+    assert_eq!(merge_after_legacy_record(None).await, Ok(9));
+    assert_eq!(merge_after_legacy_record(Some(1)).await, Err(ErrorCode::AlreadyExists));
+}
+
+/// A known issue: both writes left the same record.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another write was acknowledged")]
+async fn a_record_with_legacy_hashes_distinguishes_a_null_item_from_zero() {
+    let outcome = merge_after_legacy_record(Some(0)).await;
+    assert_ne!(outcome, Ok(9), "another write was acknowledged");
+    assert_eq!(outcome, Err(ErrorCode::AlreadyExists));
 }
 
 #[tokio::test(start_paused = true)]
