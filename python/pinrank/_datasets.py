@@ -102,6 +102,9 @@ def _scan_fragments(
             if source is scanner:
                 rounded_values = _read_rounded_values(fragment, scanner, explicit_names)
             checked_file = (fragment.path, fragment.buffer)
+        if _is_parquet(fragment) and checked_file != (fragment.path, fragment.buffer):
+            _check_int96_range(fragment, input_names)
+            checked_file = (fragment.path, fragment.buffer)
         for name, values in rounded_values.items():
             if _is_text(fragment) and _may_derive_from(batch, values, schema):
                 raise _create_type_error(fragment, name, dataset_types[name])
@@ -122,6 +125,34 @@ def _is_json(fragment: Any) -> bool:
 
 def _is_text(fragment: Any) -> bool:
     return isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
+
+
+def _is_parquet(fragment: Any) -> bool:
+    return isinstance(getattr(fragment, "format", None), ds.ParquetFileFormat)
+
+
+def _check_int96_range(fragment: Any, input_names: set[str]) -> None:
+    """Refuse an INT96 timestamp that overflows in nanoseconds: pyarrow reads 9999-12-31 as 1816."""
+    file_types = _get_column_types(fragment.physical_schema)
+    names = [name for name in input_names if "timestamp[ns" in str(file_types.get(name))]
+    # A file object cannot be opened again.
+    if not names or (fragment.filesystem is None and fragment.buffer is None):
+        return
+    file_format = ds.ParquetFileFormat(
+        ds.ParquetReadOptions(coerce_int96_timestamp_unit="ms"),
+        fragment.format.default_fragment_scan_options,
+    )
+    reference = file_format.make_fragment(fragment.open())
+    for name in sorted(_find_differing_names(reference, file_types).intersection(names)):
+        for batch in reference.to_batches(columns=[name]):
+            try:
+                batch[name].cast(file_types[name])
+            except pa.ArrowInvalid as error:
+                raise InvalidArgumentError(
+                    f"{fragment.path} of data has an INT96 timestamp in column {name!r} beyond "
+                    f"the range of {file_types[name]}; give the dataset the format "
+                    'ParquetFileFormat(coerce_int96_timestamp_unit="us")'
+                ) from error
 
 
 def _check_json_keys(

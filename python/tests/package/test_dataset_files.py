@@ -38,6 +38,38 @@ def store_rows(client, table_name):
     return write_and_read
 
 
+@pytest.mark.parametrize("store_schema", [False, True])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_int96_timestamp_does_not_overflow(tmp_path, store_rows, store_schema, is_nested):
+    times, path = [EVENING, None, datetime.datetime(9999, 12, 31)], tmp_path / "spark.parquet"
+    values = [[{"end": time}] for time in times] if is_nested else times
+    rows = create_rows([0, 1, 2], [[1.0]] * 3, value=values)
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": store_schema}
+    pq.write_table(rows, path, **options)
+    with pytest.raises(pinrank.InvalidArgumentError, match="INT96 timestamp in column 'value'"):
+        store_rows(ds.dataset(path))
+    assert len(open_dataset(ds.dataset(path).scanner(columns=["id"]), False).read_all()) == 3
+    dataset = ds.dataset(path, format=ds.ParquetFileFormat(coerce_int96_timestamp_unit="us"))
+    assert store_rows(dataset)["value"].to_pylist() == values
+
+    pq.write_table(rows[:2], path, **options)
+    with path.open("rb") as file:
+        for source in (file, pa.py_buffer(path.read_bytes())):
+            fragment = ds.ParquetFileFormat().make_fragment(source)
+            reader = open_dataset(ds.Scanner.from_fragment(fragment), False)
+            assert reader.read_all()["value"].to_pylist() == values[:2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not opened again")
+def test_int96_overflow_in_a_file_object_is_refused(tmp_path):
+    rows, path = pa.table({"value": [datetime.datetime(9999, 12, 31)]}), tmp_path / "spark.parquet"
+    pq.write_table(rows, path, use_deprecated_int96_timestamps=True)
+    with path.open("rb") as file:
+        scanner = ds.Scanner.from_fragment(ds.ParquetFileFormat().make_fragment(file))
+        with pytest.raises(pinrank.InvalidArgumentError, match="INT96"):
+            open_dataset(scanner, False).read_all()
+
+
 def test_column_that_the_first_file_lacks_is_refused(create_feed, store_rows, client, table_name):
     feed = create_feed(None, ["revoked"])
     with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'value'"):
