@@ -15,6 +15,10 @@ use crate::scalar::{DAY_MILLISECONDS, KeyDomain, get_decimal_scale, parse_decima
 /// Numbers are never parsed from text or printed as text: that is usually a misplaced column.
 pub(super) fn is_same_family(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
+    // This is the type of UUIDs. Their bytes are not text, even if they happen to be valid UTF-8.
+    if matches!((source, target), (FixedSizeBinary(16), Utf8 | LargeUtf8 | Utf8View)) {
+        return false;
+    }
     let families: [fn(&DataType) -> bool; 5] = [
         DataType::is_numeric,
         |data_type| matches!(data_type, Utf8 | LargeUtf8 | Utf8View) || is_binary(data_type),
