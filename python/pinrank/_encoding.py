@@ -87,7 +87,7 @@ def _convert_column_value(value: Any) -> Any:
             return value if math.isfinite(value) else {"$number": str(value)}
         case str() | uuid.UUID():
             return {"$string": value if isinstance(value, str) else str(value)}
-        case _ if type(value) in get_missing_classes():
+        case _ if get_missing_classes({type(value)}):
             return None
         case bytes() | bytearray() | memoryview():
             return {"$binary": base64.b64encode(value).decode()}

@@ -9,25 +9,33 @@ import importlib
 import itertools
 import sys
 import uuid
-from collections.abc import Mapping, Sequence, Set, ValuesView
+from collections.abc import Iterable, Mapping, Sequence, Set, ValuesView
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
 _LIST_CLASSES = (list, tuple, set, ValuesView, np.ndarray)
+_MISSING_CLASSES = {type(None), type(np.ma.masked)}
 
 
-def find_imported_module(name: str) -> Any:
-    """Return the module `name` once its import has finished, or None if that has not begun."""
-    return importlib.import_module(name) if sys.modules.get(name) else None
+def find_imported_module(name: str, classes: Iterable[type]) -> Any:
+    """Return the module `name`, fully imported, if it defines a base of one of `classes`.
+
+    Other data must not wait for the import: in a forked child, another thread's never finishes.
+    """
+    if sys.modules.get(name):
+        for base in itertools.chain.from_iterable(value_class.__mro__ for value_class in classes):
+            # `pyarrow._dataset` defines the classes of `pyarrow.dataset`.
+            if f"{base.__module__}.".replace("._", ".").startswith(f"{name}."):
+                return importlib.import_module(name)
+    return None
 
 
-def get_missing_classes() -> set[type]:
-    """Return the classes whose only instance stands for a missing value."""
-    pandas = find_imported_module("pandas")
-    markers = [None, np.ma.masked, *([pandas.NA, pandas.NaT] if pandas else [])]
-    return set(map(type, markers))
+def get_missing_classes(classes: set[type]) -> set[type]:
+    """Return those of `classes` whose only instance stands for a missing value."""
+    pandas = find_imported_module("pandas", classes)
+    return classes & _MISSING_CLASSES.union(map(type, [pandas.NA, pandas.NaT] if pandas else []))
 
 
 def convert_objects(values: Sequence[Any], fill_omitted: bool) -> pa.Array:
@@ -35,8 +43,9 @@ def convert_objects(values: Sequence[Any], fill_omitted: bool) -> pa.Array:
 
     A key that only some mappings have is null in the others if `fill_omitted`, or else an error.
     """
-    classes, missing_classes = set(map(type, values)), get_missing_classes()
-    if classes & (missing_classes - {type(None)}):
+    classes = set(map(type, values))
+    missing_classes = get_missing_classes(classes)
+    if missing_classes - {type(None)}:
         values = [None if type(value) in missing_classes else value for value in values]
     classes -= missing_classes
     if not classes:
@@ -127,7 +136,18 @@ def _check_python_range(values: Sequence[Any], pandas: Any) -> None:
             )
 
 
+def _check_scalar_classes(classes: set[type]) -> None:
+    """pyarrow can crash on a NumPy time beside another NumPy type, at any depth of a value."""
+    numpy_classes = {value_class for value_class in classes if issubclass(value_class, np.generic)}
+    if (len(numpy_classes) > 1 and numpy_classes & {np.datetime64, np.timedelta64}) or any(
+        issubclass(value_class, (*_LIST_CLASSES, Mapping)) for value_class in classes
+    ):
+        names = ", ".join(sorted(value_class.__name__ for value_class in classes))
+        raise ValueError(f"the values have mixed types: {names}")
+
+
 def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
+    _check_scalar_classes(classes)
     if classes in ({np.datetime64}, {np.timedelta64}):
         (value_class,) = classes
         missing = value_class("NaT")
@@ -139,7 +159,7 @@ def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
         return pa.array([value and value.bytes for value in values], pa.binary(16))
     if classes == {datetime.time} and any(value and value.tzinfo for value in values):
         raise ValueError("a time of day must not have a time zone")
-    if (pandas := find_imported_module("pandas")) and classes & {
+    if (pandas := find_imported_module("pandas", classes)) and classes & {
         pandas.Timestamp,
         pandas.Timedelta,
     }:

@@ -35,20 +35,24 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
         return pa.table(
             {name: convert_column(name, columns[name], fill_omitted) for name in columns}
         ).to_reader()
-    if (pandas := find_imported_module("pandas")) and isinstance(data, pandas.DataFrame):
+    classes = [data.__class__]
+    if (pandas := find_imported_module("pandas", classes)) and isinstance(data, pandas.DataFrame):
         return convert_frame(data, fill_omitted).to_reader()
-    if (lance := find_imported_module("lance")) and isinstance(data, lance.LanceDataset):
+    if pandas and isinstance(data, pandas.Series) and data.dtype == object:
+        # Its C stream is pyarrow's inference, which fills omitted keys and truncates values.
+        return open_iterable([replace_missing_values(row, pandas) for row in data], fill_omitted)
+    if (lance := find_imported_module("lance", classes)) and isinstance(data, lance.LanceDataset):
         # By default, Lance returns the position and size of a blob instead of its bytes.
         has_option = "blob_handling" in inspect.signature(data.scanner).parameters
         options = {"blob_handling": "all_binary"} if has_option else {}
         return data.scanner(**options).to_reader()
-    datasets = find_imported_module("pyarrow.dataset")
+    datasets = find_imported_module("pyarrow.dataset", classes)
     # Lance's scanner is a subclass without fragments.
     if datasets and (isinstance(data, datasets.Dataset) or type(data) is datasets.Scanner):
         from ._datasets import open_dataset
 
         return open_dataset(data, fill_omitted)
-    if (polars := find_imported_module("polars")) and isinstance(
+    if (polars := find_imported_module("polars", classes)) and isinstance(
         data, polars.DataFrame | polars.LazyFrame
     ):
         for name, dtype in data.collect_schema().items():
@@ -77,7 +81,7 @@ def is_in_memory(data: ArrowData) -> bool:
     """Return whether all rows of `data` are in memory already, unlike those of a stream."""
     if isinstance(data, list | tuple):
         return all(map(is_in_memory, data))
-    modules = map(find_imported_module, ["pandas", "polars"])
+    modules = (find_imported_module(name, [data.__class__]) for name in ("pandas", "polars"))
     frames = [module.DataFrame for module in modules if module]
     return isinstance(data, (pa.Table, pa.RecordBatch, Mapping, *frames))
 
@@ -151,7 +155,8 @@ def check_series_order(columns: Mapping[str, Any]) -> None:
 
     Columns are joined by position, but their owner may expect pandas' join by label.
     """
-    if not (pandas := find_imported_module("pandas")):
+    classes = {column.__class__ for column in columns.values()}
+    if not (pandas := find_imported_module("pandas", classes)):
         return
     indexes = [
         (name, column.index)
@@ -182,6 +187,23 @@ def convert_frame(frame: Any, fill_omitted: bool) -> pa.Table:
     return pa.table(arrays, names=[str(name) for name, _ in columns])
 
 
+def replace_missing_values(row: Any, pandas: Any) -> Any:
+    """Return an item of a pandas series, with None for each value that is null in a frame."""
+    if not isinstance(row, Mapping):
+        return row
+    return {
+        name: None if pandas.api.types.is_scalar(value) and pandas.isna(value) else value
+        for name, value in row.items()
+    }
+
+
+def convert_pandas_objects(column: Any, fill_omitted: bool) -> pa.Array:
+    """Convert a pandas series, index or array value by value. A missing value becomes null."""
+    pairs = zip(column, column.isna(), strict=True)
+    values = [None if is_missing else value for value, is_missing in pairs]
+    return convert_objects(values, fill_omitted)
+
+
 def convert_column(name: str, column: Any, fill_omitted: bool) -> Any:
     """Convert a column to Arrow without changing a value."""
     if column is None or np.isscalar(column):
@@ -207,9 +229,8 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
             items = convert_ndarray(matrix.reshape(-1), fill_omitted=True)
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
         return convert_ndarray(column, fill_omitted)
-    if (pandas := find_imported_module("pandas")) and isinstance(
-        column, pandas.Series | pandas.Index
-    ):
+    pandas = find_imported_module("pandas", [column.__class__])
+    if pandas and isinstance(column, pandas.Series | pandas.Index):
         if (
             isinstance(column.dtype, pandas.CategoricalDtype)
             and column.dtype.categories.dtype == object
@@ -221,13 +242,10 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
             return pa.DictionaryArray.from_arrays(codes, categories, mask=codes < 0)
         if column.dtype != object:
             return pa.array(column)
-        pairs = zip(column, column.isna(), strict=True)
-        return convert_objects(
-            [None if is_missing else value for value, is_missing in pairs], fill_omitted
-        )
+        return convert_pandas_objects(column, fill_omitted)
     if hasattr(column, "__arrow_c_stream__"):
         if (
-            (polars := find_imported_module("polars"))
+            (polars := find_imported_module("polars", [column.__class__]))
             and isinstance(column, polars.Series)
             and column.dtype == polars.Object
         ):
@@ -235,5 +253,7 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
         return pa.chunked_array(column)
     if hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_array__"):
         return pa.array(column)
+    if pandas and isinstance(column, pandas.api.extensions.ExtensionArray):
+        return convert_pandas_objects(column, fill_omitted)
     is_list = isinstance(column, list | tuple)
     return convert_objects(list(column if is_list else map(copy_value, column)), fill_omitted)

@@ -172,6 +172,11 @@ def test_inferred_types_hold_the_values(create_column, data_type, values):
         (pa.timestamp("s"), [np.datetime64(1, "10s"), None]),
         (pa.date32(), [np.datetime64(2**40, "D"), None]),
         (pa.time32("s"), [datetime.time(1, tzinfo=datetime.timezone.utc), None]),
+        (pa.string(), [uuid.UUID(int=7), None]),
+        (pa.list_(pa.string()), [[uuid.UUID(int=0)], None]),
+        (pa.timestamp("us"), [np.datetime64(NOON), np.float32(1)]),
+        (pa.timestamp("us"), [np.datetime64(NOON), np.int64(1)]),
+        (pa.list_(pa.timestamp("us")), [[np.datetime64(NOON), np.int64(1)], 1]),
     ],
     ids=str,
 )
@@ -180,6 +185,39 @@ def test_upsert_refuses_values_that_would_change(create_column, data_type, value
     for source in create_sources(values):
         with pytest.raises(pinrank.InvalidArgumentError, match="'value'"):
             table.upsert(source)
+
+
+@pytest.mark.parametrize("first_row", [{"id": 0}, {"id": 0, "value": NOON.date()}])
+def test_series_of_rows_is_checked_like_a_list(create_column, first_row):
+    table = create_column(pa.timestamp("ns"))
+    with pytest.raises(pinrank.InvalidArgumentError, match="'value'"):
+        table.merge(pd.Series([first_row, {"id": 1, "value": NOON}]))
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [(pa.timestamp("ns"), NANOSECOND_TIME), (pa.float64(), 0.5), (pa.string(), "a")],
+    ids=str,
+)
+def test_series_of_rows_keeps_values_and_nulls(create_column, data_type, value):
+    table = create_column(data_type)
+    table.merge(pd.Series([{"id": 0, "value": value}, {"id": 1, "value": math.nan}]))
+    assert read_values(table) == [value, None]
+
+
+def test_series_of_typed_structs_is_written_as_rows(create_column):
+    table, rows = create_column(pa.int64()), pa.array([{"id": 0, "value": 7}])
+    for series in (pd.Series(rows, dtype=pd.ArrowDtype(rows.type)), pl.Series(rows)):
+        table.restore_version(1)
+        table.merge(series)
+        assert read_values(table) == [7, None]
+
+
+@pytest.mark.parametrize("dtype", ["category", "float64", "object", "Sparse[float64]", "Float64"])
+def test_missing_value_of_a_pandas_array_is_null(create_column, dtype):
+    table = create_column(pa.float64())
+    table.merge({"id": [0, 1], "value": pd.Series([7.5, math.nan], dtype=dtype).array})
+    assert read_values(table) == [7.5, None]
 
 
 def test_nested_mapping_is_not_read_as_columns(table):
