@@ -16,8 +16,10 @@ shows that a real restore still blocks.
 
 **Cost:** One catalog key. While the search is inconclusive, it lists the store at most once in 30 maintenance intervals.
 
-**Limit:** Erasures still wait for a repair or a drop if the unreadable file references packs from the last 5 s of writes before the stop,
-which look like newer files, or if a damaged catalog key fails the whole listing.
+**Limit:** Erasures still wait for a repair or a drop if the unreadable file references another upload's packs from the last 5 s of writes
+before the stop, which look like newer files, or if a damaged catalog key fails the whole listing. The packs of its own upload at first blocked too,
+although its presence in the catalog shows that this history committed them.
+`test_unreadable_last_write_does_not_block_the_erasures_of_another_table` has both kinds of pack, and the first is expected to fail.
 
 **Rejected:** Recording the deletion only if the store has a file above the catalog's revision. A start advances the revision, so it would miss
 the first writes after a backup.

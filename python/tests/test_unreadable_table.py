@@ -47,6 +47,43 @@ def test_unreadable_table_does_not_block_the_erasures_of_another(stopped_cluster
     assert not find_files([stopped_cluster.data_directory], IMAGE)
 
 
+class BlockedErasureError(Exception):
+    pass
+
+
+PACKS_LOOK_NEWER = pytest.mark.xfail(
+    strict=True, raises=BlockedErasureError, reason="the packs look like those of a later history"
+)
+
+
+@pytest.mark.parametrize("is_compacted", [False, pytest.param(True, marks=PACKS_LOOK_NEWER)])
+def test_unreadable_last_write_does_not_block_the_erasures_of_another_table(tmp_path, is_compacted):
+    store = tmp_path / "store"
+    with Cluster(tmp_path, node_count=1) as cluster:
+        table = create_table(cluster.connect_client(), "damaged", PHOTOS.slice(2))
+        if is_compacted:
+            table.upsert(PHOTOS.slice(1, 1))
+            table.set_retention(versions=1, seconds=0)
+            table.compact()
+            wait_until(lambda: not table.collect_garbage()["blockers"])
+        paths = list(store.glob("files/*"))
+        create_table(cluster.connect_client(), "photos", PHOTOS.slice(2))
+        stop_cluster(cluster)
+        for path in paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        # With an unrecorded generation, every upload counts as one of the last before the stop.
+        (store / "pinrank-generations").mkdir(exist_ok=True)
+        (store / "pinrank-generations/1000.v1").write_text("1000")
+        cluster.start_processes()
+        table, erasure_id = erase_photo(cluster)
+        # Each call waits for a round of the controller.
+        reports = (table.collect_garbage() for _ in range(3))
+        if is_compacted and all("restored backup" in str(report["blockers"]) for report in reports):
+            raise BlockedErasureError
+        table.wait_for_erasure(erasure_id, timeout_seconds=60)
+        assert not find_files([tmp_path], IMAGE)
+
+
 @pytest.mark.parametrize("tag_count", [0, 300])
 def test_erasure_waits_for_newer_files_behind_an_unreadable_table(
     tmp_path, stopped_cluster, tag_count

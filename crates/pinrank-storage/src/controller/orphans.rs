@@ -270,7 +270,13 @@ async fn may_have_newer_files(context: &Context, survey: &Survey) -> Result<bool
         versions.sweep_versions(collect_ids).await?;
     }
     let coverage = read_start_coverage(&context.catalog).await?;
-    file_ids.retain(|file_id| !coverage.is_closed(file_id.upload_id()));
+    // This catalog has committed the upload of an unreadable file, so no other history has.
+    let committed_uploads: HashSet<_> =
+        survey.unreadable_files.iter().map(|file| file.file_id.upload_id()).collect();
+    file_ids.retain(|file_id| {
+        !coverage.is_closed(file_id.upload_id())
+            && !committed_uploads.contains(&file_id.upload_id())
+    });
     Ok(!survey.select_orphan_candidates(context, file_ids).await?.is_empty())
 }
 
