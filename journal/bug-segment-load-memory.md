@@ -25,8 +25,7 @@ So a segment stays flat if its vectors exceed 48 MiB plus 9/32 of `--search-memo
 `nested_values_and_nulls_are_read_as_they_were_written`.
 
 **Missed cases.** An independent model found two. An unusable row file, as after an upgrade, skipped the new path, so such a file is written again
-in chunks (`test_unusable_row_file_is_rebuilt_within_the_memory_limit`). Still open: chunks follow the mean row size, so adjacent large rows
-are decoded together (`test_adjacent_large_rows_load_within_the_memory_limit`, expected to fail).
+in chunks (`test_unusable_row_file_is_rebuilt_within_the_memory_limit`). The other is that of [adjacent large rows](bug-adjacent-large-rows.md).
 
 **Cost.** A flat segment is searched more slowly. A load that does not fit writes the segment to the local disk twice. If the disk is full or the download is damaged, the node logs a warning and
 loads the segment in memory, above its budget.

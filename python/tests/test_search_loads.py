@@ -51,7 +51,43 @@ def test_unusable_row_file_is_rebuilt_within_the_memory_limit(small_cluster, tmp
     check_peak_memory(small_cluster, table, first_vector)
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryLimitError, reason="chunks follow the mean row size")
-def test_adjacent_large_rows_load_within_the_memory_limit(small_cluster):
+def create_skewed_table(cluster, **columns):
     captions = [f"{index:04}" * 400_000 for index in range(100)] + [""] * 99_900
-    check_peak_memory(small_cluster, *create_table(small_cluster, (100_000, 8), caption=captions))
+    return create_table(cluster, (100_000, 8), caption=captions, **columns)
+
+
+def test_adjacent_large_rows_load_within_the_memory_limit(small_cluster):
+    check_peak_memory(small_cluster, *create_skewed_table(small_cluster))
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "rating = 0",
+        "caption LIKE '%1'",
+        pytest.param(
+            "caption = ''",
+            marks=pytest.mark.xfail(
+                strict=True, raises=MemoryLimitError, reason="batches of keys have equal row counts"
+            ),
+        ),
+    ],
+)
+def test_adjacent_large_rows_are_filtered_within_the_memory_limit(small_cluster, where):
+    table, first_vector = create_skewed_table(small_cluster, rating=np.arange(100_000) % 5)
+    assert table.search(first_vector, k=1, where=where, columns=["id"]).to_arrow().num_rows == 1
+    check_peak_memory(small_cluster, table, first_vector)
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryLimitError, reason="it is decoded in memory")
+def test_segment_loads_within_the_memory_limit_on_a_full_disk(small_cluster, tmp_path):
+    table, first_vector = create_skewed_table(small_cluster)
+    table.delete(where="id >= 0")
+    table.compact(purge=True)
+    small_cluster.kill_node(1)
+    small_cluster.start_node(1)
+    table.upsert({"id": [0], "embedding": first_vector[None]})
+    assert table.search(first_vector, k=1).to_arrow().num_rows == 1
+    (tmp_path / "cluster/node-1/search").rename(tmp_path / "removed")
+    table.restore_version(1)
+    check_peak_memory(small_cluster, table, first_vector)

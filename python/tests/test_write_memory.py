@@ -176,11 +176,37 @@ def test_long_lists_of_booleans_are_hashed_in_little_memory(cluster, client):
     assert measure_growth_mib(cluster, merge_rows, 1) < 400
 
 
+def create_mask_row(row_id, item_count):
+    masks = pa.ListArray.from_arrays([0, item_count], pa.repeat(True, item_count))
+    return create_rows([row_id], np.ones((1, 1)), mask=masks)
+
+
+def test_concurrent_long_lists_of_booleans_wait_for_memory(cluster, client):
+    client.create_table("photos", create_mask_row(0, 1))
+    row_ids = iter(range(1, 9))
+
+    def upsert_row():
+        client.write_rows(create_mask_row(next(row_ids), 35_000_000), table="photos", mode="upsert")
+
+    assert measure_growth_mib(cluster, upsert_row, 8) < 1800
+
+
+def test_row_whose_list_items_exceed_the_memory_of_the_node_is_refused(cluster, client):
+    cluster.kill_node(0)
+    cluster.nodes[0]["command"][:0] = ["prlimit", f"--data={6 << 30}"]
+    cluster.start_node(0)
+    rows = create_mask_row(0, 110_000_000)
+    with pytest.raises(pa.ArrowException, match=r"OVERLOADED.*row 0 has 110000001 list items"):
+        client.create_table("photos", rows)
+    client.create_table("photos", create_mask_row(0, 1))
+    for mode in ["upsert", "merge"]:
+        with pytest.raises(pa.ArrowException, match=r"OVERLOADED.*list items"):
+            client.write_rows(rows, table="photos", mode=mode)
+
+
 @pytest.mark.xfail(strict=True, raises=MemoryError, reason="Parquet encodes a whole row at a time")
 def test_long_list_of_booleans_is_stored_in_little_memory(cluster, client):
-    item_count = 50_000_000
-    masks = pa.ListArray.from_arrays([0, item_count], pa.repeat(True, item_count))
-    rows = create_rows([0], np.ones((1, 1)), mask=masks)
+    rows = create_mask_row(0, 50_000_000)
     growth_mib = measure_growth_mib(cluster, lambda: client.create_table("photos", rows), 1)
     if growth_mib > 200:
         raise MemoryError(f"a row of 6 MB took {growth_mib} MiB")

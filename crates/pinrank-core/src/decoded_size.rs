@@ -191,7 +191,8 @@ fn count_list_view_bits<O: OffsetSizeTrait>(
     }))
 }
 
-fn locate_values(offsets: &[impl ArrowNativeType], rows: Range<usize>) -> Range<usize> {
+/// Returns the range of the bytes or items of `rows`.
+pub fn locate_values(offsets: &[impl ArrowNativeType], rows: Range<usize>) -> Range<usize> {
     offsets[rows.start].as_usize()..offsets[rows.end].as_usize()
 }
 

@@ -22,7 +22,8 @@ mod tests;
 
 pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
 pub use commit::{
-    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, TableWriter, WriterContext,
+    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, TableWriter,
+    WriterContext,
 };
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
 pub use keys::validate_name;
@@ -36,8 +37,9 @@ pub use patch::{
     get_patch_column,
 };
 pub use segment::{
-    BlockFile, IdIndex, PackUsage, SHARD_COUNT, Segment, SegmentDecoder, SegmentRef, ShardId,
-    gather_columns, read_pack_list, write_segment,
+    BlockFile, ConversionMemory, IdIndex, LIST_ITEM_BYTES, PackUsage, SHARD_COUNT, Segment,
+    SegmentDecoder, SegmentRef, ShardId, count_list_items, gather_columns, read_pack_list,
+    write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

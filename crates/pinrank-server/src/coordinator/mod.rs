@@ -20,7 +20,7 @@ use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
 use pinrank_core::{CommitId, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
-use pinrank_table::{TableWriter, WriterContext};
+use pinrank_table::{LIST_ITEM_BYTES, TableWriter, WriterContext};
 use rustix::process::{Resource, getrlimit};
 
 use self::admission::MemoryBudget;
@@ -45,8 +45,13 @@ static UNCOMMITTED_ROWS: LazyLock<UploadQuota> =
 
 /// Returns the number of uncommitted rows that take a quarter of the process's memory.
 fn compute_max_row_count() -> usize {
+    compute_quarter_capacity(UNCOMMITTED_ROW_BYTES)
+}
+
+/// Returns how many values of `value_bytes` fit in a quarter of the process's memory.
+fn compute_quarter_capacity(value_bytes: u64) -> usize {
     let data_limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
-    (get_memory_limit().min(data_limit) / 4 / UNCOMMITTED_ROW_BYTES) as usize
+    (get_memory_limit().min(data_limit) / 4 / value_bytes) as usize
 }
 
 /// Serves reads, writes and actions. It holds nothing that another coordinator cannot recompute.
@@ -84,6 +89,7 @@ impl Coordinator {
             row_source: Arc::new(search.clone()),
             preloader: Arc::new(search.clone()),
             max_forwarded_row_count: compute_max_row_count(),
+            max_row_item_count: compute_quarter_capacity(LIST_ITEM_BYTES as u64),
         });
         let fetcher = BlobFetcher::new(context.rpc_client.clone());
         let (cursors, speculations, memory) = Default::default();

@@ -13,6 +13,7 @@ use roaring::RoaringBitmap;
 use super::filter_columns::FilterColumn;
 use super::key_reader::KeyReader;
 use super::loaded_segment::LoadedSegment;
+use super::segment_rows::SegmentRows;
 
 const MAX_VERSION_COUNT: usize = 4;
 /// How long an unused version stays, unless it is the last used one of its column.
@@ -266,7 +267,10 @@ impl LoadedSegment {
         let (index, table_columns) = (self.get_index(), &self.usage.coded_columns);
         let mut columns = table_columns.list_used_columns(schema);
         let used_count = columns.len();
-        if self.row_count() >= MIN_SPECULATIVE_ROW_COUNT {
+        // Keys are read in batches of equal row counts, and one of those could exceed the memory limit.
+        let is_skewed =
+            matches!(self.get_rows(), SegmentRows::File(rows) if rows.file.has_oversized_chunk());
+        if self.row_count() >= MIN_SPECULATIVE_ROW_COUNT && !is_skewed {
             columns.extend(table_columns.add_unused_columns(schema));
         }
         let request =

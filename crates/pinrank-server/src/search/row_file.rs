@@ -16,10 +16,11 @@ use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Float32Type, Int64Type, Schema};
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
+use pinrank_client::{find_batch_end, measure_array};
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
 use pinrank_index::VectorReader;
-use pinrank_table::{BlockFile, SegmentDecoder, SegmentRef};
+use pinrank_table::{BlockFile, ConversionMemory, SegmentDecoder, SegmentRef, count_list_items};
 use serde::{Deserialize, Serialize};
 
 use super::local_files::{FileKind, SegmentFiles};
@@ -27,6 +28,12 @@ use super::records::{CHECKSUM_BYTES, RecordReader, write_record};
 
 /// Rows are encoded and decoded in chunks of about this size.
 const CHUNK_BYTES: usize = 1 << 20;
+/// A read of several records above this size decodes them in chunks.
+const MAX_READ_BYTES: usize = 16 * CHUNK_BYTES;
+/// What a list item takes in a record besides its value.
+const RECORD_ITEM_BYTES: usize = 10;
+/// The memory that encoding or decoding takes for each byte of a record of short list items.
+const CONVERSION_FACTOR: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Trailer {
@@ -146,7 +153,7 @@ impl RowFile {
 
     /// Returns the size of the record at `position`, which has all columns but the vector.
     pub fn measure_record(&self, position: usize) -> usize {
-        (self.record_offsets[position + 1] - self.record_offsets[position]) as usize
+        measure_records(&[position as u32], &self.record_offsets)
     }
 
     /// Returns how many rows with `columns` to read at once.
@@ -156,6 +163,22 @@ impl RowFile {
         let read =
             sizes.filter(|&(column, _)| column != vector_column || columns.contains(&column));
         count_chunk_rows(self.ids.len(), read.map(|(_, size)| size).sum())
+    }
+
+    /// Returns whether adjacent rows are so far above the mean size that [`Self::count_chunk_rows`] of
+    /// them exceed [`MAX_READ_BYTES`].
+    pub fn has_oversized_chunk(&self) -> bool {
+        let (offsets, row_count, step) =
+            (&self.record_offsets, self.ids.len(), self.count_chunk_rows(&[]).max(1));
+        (0..row_count).step_by(step).any(|start| {
+            (offsets[row_count.min(start + step)] - offsets[start]) as usize > MAX_READ_BYTES
+        })
+    }
+
+    /// Cuts `positions` into the chunks in which to read `columns`.
+    pub fn split_reads<'a>(&'a self, positions: &'a [u32], columns: &[usize]) -> Vec<&'a [u32]> {
+        let chunks = positions.chunks(self.count_chunk_rows(columns));
+        chunks.flat_map(|chunk| split_positions(chunk, &self.record_offsets)).collect()
     }
 
     /// Returns whether [`Self::read_from_files`] accepts this file of a table together with `other`.
@@ -174,7 +197,7 @@ impl RowFile {
         let (id_column, vector_column) = (schema.id_column(), schema.vector_column());
         let needs_records =
             columns.iter().any(|column| ![id_column, vector_column].contains(column));
-        let (mut ids, mut records) = (Vec::new(), RowRecords::default());
+        let mut ids = Vec::new();
         for &(file, positions) in reads {
             for &position in positions {
                 ids.push(*file.ids.get(position as usize).ok_or_else(|| {
@@ -184,12 +207,24 @@ impl RowFile {
                     ))
                 })?);
             }
-            if needs_records {
+        }
+        let mut decoded = Vec::new();
+        if needs_records {
+            let sizes = reads
+                .iter()
+                .map(|(file, positions)| measure_records(positions, &file.record_offsets));
+            let record_bytes = sizes.sum();
+            if record_bytes > MAX_READ_BYTES && ids.len() > 1 {
+                return Self::read_in_chunks(reads, columns);
+            }
+            let _memory = reserve_record_memory(record_bytes);
+            let mut records = RowRecords::default();
+            for &(file, positions) in reads {
                 let start = file.locate_vector(file.ids.len() as u32).start;
                 records.read_rows(&file.records, start, &file.record_offsets, positions)?;
             }
+            decoded = records.decode_rows(converter)?;
         }
-        let decoded = if needs_records { records.decode_rows(converter)? } else { Vec::new() };
         let ids: ArrayRef = Arc::new(Int64Array::from(ids));
         let get_array = |&column: &usize| -> Result<ArrayRef> {
             Ok(if column == id_column {
@@ -209,17 +244,27 @@ impl RowFile {
         let special_columns = [self.schema.id_column(), self.schema.vector_column()];
         let mut others = columns.to_vec();
         others.retain(|column| !special_columns.contains(column));
-        let chunks = positions.chunks(self.count_chunk_rows(&others));
-        let chunks: Vec<_> =
-            chunks.map(|chunk| self.read_rows(chunk, &others)).collect::<Result<_>>()?;
+        let arrays = Self::read_in_chunks(&[(self, &positions)], &others)?;
         let get_array = |column: &usize| match others.iter().position(|other| other == column) {
-            Some(index) => Ok(concat(&Vec::from_iter(chunks.iter().map(|chunk| &*chunk[index])))?),
+            Some(index) => Ok(arrays[index].clone()),
             None if *column == self.id_column() => {
                 Ok(Arc::new(Int64Array::new(self.ids.clone(), None)) as ArrayRef)
             }
             None => Self::read_vector_array(&[(self, &positions)]),
         };
         columns.iter().map(get_array).collect()
+    }
+
+    /// Like [`Self::read_from_files`] for valid positions, but holds only one chunk of the other columns.
+    fn read_in_chunks(reads: &[(&Self, &[u32])], columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        let chunks = reads.iter().flat_map(|&(file, positions)| {
+            split_positions(positions, &file.record_offsets)
+                .map(move |chunk| file.read_rows(chunk, columns))
+        });
+        let chunks: Vec<_> = chunks.collect::<Result<_>>()?;
+        let concat_column =
+            |index: usize| Ok(concat(&Vec::from_iter(chunks.iter().map(|chunk| &*chunk[index])))?);
+        (0..columns.len()).map(concat_column).collect()
     }
 
     fn read_vector_array(reads: &[(&Self, &[u32])]) -> Result<ArrayRef> {
@@ -261,6 +306,40 @@ impl VectorReader for RowFile {
 /// Returns the components of a vector column, in row-major order.
 pub(super) fn get_components(vectors: &ArrayRef) -> &ScalarBuffer<f32> {
     vectors.as_fixed_size_list().values().as_primitive::<Float32Type>().values()
+}
+
+/// Blocks until records of `record_bytes` may be encoded or decoded.
+pub(super) fn reserve_record_memory(record_bytes: usize) -> Option<ConversionMemory> {
+    ConversionMemory::reserve_bytes(CONVERSION_FACTOR * record_bytes)
+}
+
+/// Cuts `row_count` rows into chunks of one row or up to [`CHUNK_BYTES`], as `measure_rows` sizes them.
+fn split_rows(
+    row_count: usize,
+    measure_rows: impl Fn(Range<usize>) -> usize,
+) -> impl Iterator<Item = Range<usize>> {
+    let find_chunk = move |start| {
+        (start < row_count)
+            .then(|| start..find_batch_end(start..row_count, CHUNK_BYTES, &measure_rows))
+    };
+    std::iter::successors(find_chunk(0), move |chunk| find_chunk(chunk.end))
+}
+
+/// Cuts `positions` into chunks by the sizes of their records, which have `offsets`.
+pub(super) fn split_positions<'a>(
+    positions: &'a [u32],
+    offsets: &'a [u32],
+) -> impl Iterator<Item = &'a [u32]> {
+    split_rows(positions.len(), |rows| measure_records(&positions[rows], offsets))
+        .map(|rows| &positions[rows])
+}
+
+/// Returns the total size of the records at `positions`.
+pub(super) fn measure_records(positions: &[u32], offsets: &[u32]) -> usize {
+    positions
+        .iter()
+        .map(|&position| (offsets[position as usize + 1] - offsets[position as usize]) as usize)
+        .sum()
 }
 
 /// Rows that have been read but not yet decoded.
@@ -316,12 +395,17 @@ fn append_rows(
     columns: &[ArrayRef],
     offsets: &mut Vec<u32>,
 ) -> Result<()> {
-    let row_count = columns[0].len();
-    let byte_count = columns.iter().map(|array| array.get_array_memory_size()).sum();
-    let chunk_row_count = count_chunk_rows(row_count, byte_count);
-    for start in (0..row_count).step_by(chunk_row_count) {
-        let length = chunk_row_count.min(row_count - start);
-        let arrays = Vec::from_iter(columns.iter().map(|array| array.slice(start, length)));
+    let estimate_record_bytes = |rows: Range<usize>| {
+        let sizes = columns.iter().map(|array| {
+            measure_array(array, rows.clone())
+                + RECORD_ITEM_BYTES * count_list_items(array, rows.clone())
+        });
+        sizes.sum()
+    };
+    for chunk in split_rows(columns[0].len(), estimate_record_bytes) {
+        let arrays =
+            Vec::from_iter(columns.iter().map(|array| array.slice(chunk.start, chunk.len())));
+        let _memory = reserve_record_memory(estimate_record_bytes(chunk));
         let rows = converter.convert_columns(&arrays)?;
         // The row format is made for sorting, so it is not assumed to preserve every nested value.
         if converter.convert_rows(&rows)? != arrays {

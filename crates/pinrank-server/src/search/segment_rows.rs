@@ -202,7 +202,7 @@ impl LoadedSegment {
         let mut matches = BooleanBufferBuilder::new(row_count);
         matches.append_n(row_count, false);
         let candidates = Vec::from_iter(candidates.set_indices_u32());
-        for positions in candidates.chunks(rows.file.count_chunk_rows(stored)) {
+        for positions in rows.file.split_reads(&candidates, stored) {
             let values = rows.file.read_rows(positions, stored)?;
             let batch = predicate.create_batch(&values, positions.len())?;
             for index in predicate.evaluate_in_steps(&batch, None).await?.set_indices() {

@@ -13,9 +13,10 @@ use pinrank_table::{SegmentValues, ValueIndex};
 
 use super::local_files::{SegmentFiles, WRITE_BUFFER_BYTES};
 use super::records::RecordReader;
-use super::row_file::{RowRecords, create_converter, write_rows};
-
-const CHUNK_ROW_COUNT: usize = 4096;
+use super::row_file::{
+    RowRecords, create_converter, measure_records, reserve_record_memory, split_positions,
+    write_rows,
+};
 
 pub(super) struct ValueFile {
     records: RecordReader,
@@ -58,15 +59,13 @@ impl ValueFile {
 
     /// Returns the size of the values of the row at `position`.
     pub fn measure_record(&self, position: u32) -> Result<usize> {
-        let row = self.index.find_rows(&[position])?[0] as usize;
-        Ok((self.offsets[row + 1] - self.offsets[row]) as usize)
+        Ok(measure_records(&self.index.find_rows(&[position])?, &self.offsets))
     }
 
     /// Reverses [`Self::write`]. It blocks.
     pub fn read_values(&self) -> Result<SegmentValues> {
         let rows = Vec::from_iter(0..self.offsets.len() as u32 - 1);
-        let batches: Vec<_> = rows
-            .chunks(CHUNK_ROW_COUNT)
+        let batches: Vec<_> = split_positions(&rows, &self.offsets)
             .map(|rows| self.read_batch(rows))
             .collect::<Result<_>>()?;
         Ok(SegmentValues {
@@ -76,6 +75,7 @@ impl ValueFile {
     }
 
     fn read_batch(&self, rows: &[u32]) -> Result<RecordBatch> {
+        let _memory = reserve_record_memory(measure_records(rows, &self.offsets));
         let mut records = RowRecords::default();
         records.read_rows(&self.records, 0, &self.offsets, rows)?;
         let columns = records.decode_rows(&self.converter)?;

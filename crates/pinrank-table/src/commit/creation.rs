@@ -62,6 +62,7 @@ impl TableWriter {
             fingerprint += input.hash_remaining_rows().await?;
             return records.acknowledge_repeat(record, fingerprint).await;
         }
+        input.max_item_count = self.context.max_row_item_count;
         let upload = tables.storage().begin_upload().await?;
         let staged = match (stage_rows(&upload, &mut input).await, input.get_complete_fingerprint())
         {

@@ -121,6 +121,7 @@ impl TableWriter {
         let mut batches = pin!(hasher.hash_batches(open_batches(schema.clone())));
         let mut reader =
             InputReader::new(schema.clone(), Some(bars), tables.upload_budget(), &mut batches);
+        reader.max_item_count = self.context.max_row_item_count;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
             InputKind::Upsert => stage_rows(&upload, &mut reader).await.map(|all| segments = all),

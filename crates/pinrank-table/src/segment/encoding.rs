@@ -5,28 +5,34 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::{iter, mem};
 
 use arrow::array::{
-    ArrayData, ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array,
-    RecordBatch, RecordBatchIterator, RecordBatchReader,
+    ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array, RecordBatch,
+    RecordBatchIterator, RecordBatchReader,
 };
 use arrow::buffer::MutableBuffer;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Float32Type, Schema};
+use arrow::error::ArrowError;
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result as ParquetResult;
-use parquet::file::metadata::{KeyValue, ParquetMetaData};
+use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnPath;
+use pinrank_core::decoded_size::{count_decoded_bits, count_fitting_rows};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
+use super::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
 use super::page_headers::check_page_headers;
 
 const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored in little-endian order");
@@ -35,10 +41,11 @@ const FORMAT_VERSION: &str = "1";
 const FORMAT_VERSION_KEY: &str = "pinrank.format_version";
 const FOOTER_KEY: &str = "pinrank.segment";
 
-/// The writer buffers one row group.
-const MAX_ROW_GROUP_BYTES: usize = 16 << 20;
+/// The decoded size of a row group of several rows. The writer buffers one, and it bounds a batch of the
+/// reader, however the rows' sizes differ.
+const MAX_ROW_GROUP_BYTES: u64 = 16 << 20;
 
-/// Parquet's reader and writer take about 16 bytes for each list item of a batch, even for a boolean.
+/// The list items of a row group of several rows, and of the reader's mean batch.
 const MAX_BATCH_ITEM_COUNT: usize = 4 << 20;
 
 /// The JSON value of [`FOOTER_KEY`] in the file's key-value metadata.
@@ -50,10 +57,54 @@ pub(super) struct Footer {
     pub packs: Option<Vec<PackUsage>>,
 }
 
-/// Encodes stored batches of `memory_bytes` in total, and frees each one once it is encoded.
+/// The stored rows of one Parquet row group.
+#[derive(Default)]
+pub(super) struct RowGroup {
+    pub batches: Vec<RecordBatch>,
+    pub bit_count: u64,
+    /// Without the components of the vectors.
+    pub item_count: usize,
+}
+
+/// Cuts stored batches into row groups, without copying.
+pub(super) fn split_row_groups(schema: &TableSchema, batches: &[RecordBatch]) -> Vec<RowGroup> {
+    let (mut groups, mut group) = (Vec::new(), RowGroup::default());
+    for batch in batches {
+        let mut start = 0;
+        while start < batch.num_rows() {
+            let measure_group = |row_count| {
+                let (mut bit_count, mut item_count) = (group.bit_count, group.item_count);
+                for (column, array) in batch.columns().iter().enumerate() {
+                    bit_count +=
+                        count_decoded_bits(array, array.data_type(), start..start + row_count);
+                    if column != schema.vector_column() {
+                        item_count += count_list_items(array, start..start + row_count);
+                    }
+                }
+                (bit_count, item_count)
+            };
+            let is_within_limit = |row_count| {
+                let (bit_count, item_count) = measure_group(row_count);
+                bit_count <= 8 * MAX_ROW_GROUP_BYTES && item_count <= MAX_BATCH_ITEM_COUNT
+            };
+            if !group.batches.is_empty() && !is_within_limit(1) {
+                groups.push(mem::take(&mut group));
+                continue;
+            }
+            let row_count = count_fitting_rows(batch.num_rows() - start, is_within_limit);
+            (group.bit_count, group.item_count) = measure_group(row_count);
+            group.batches.push(batch.slice(start, row_count));
+            start += row_count;
+        }
+    }
+    groups.push(group);
+    groups
+}
+
+/// Encodes `groups` of `memory_bytes` in total, and frees each one once it is encoded.
 pub(super) fn encode_segment(
     schema: &TableSchema,
-    batches: Vec<RecordBatch>,
+    groups: Vec<RowGroup>,
     packs: Option<Vec<PackUsage>>,
     memory_bytes: u64,
 ) -> Result<Bytes> {
@@ -62,7 +113,7 @@ pub(super) fn encode_segment(
     let footer = serde_json::to_string(&footer).map_err(Error::internal)?;
     let mut output = Vec::with_capacity((memory_bytes + memory_bytes / 16) as usize + 4096);
     advise_huge_pages(output.spare_capacity_mut());
-    let metadata = write_batches(&mut output, schema, batches, build_properties(schema, footer))
+    let metadata = write_batches(&mut output, schema, groups, build_properties(schema, footer))
         .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
     // A segment that readers would refuse must not be committed.
     let output = Bytes::from(output);
@@ -80,7 +131,6 @@ fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
     // A segment is always read whole, so statistics would have no reader.
     let mut builder = WriterProperties::builder()
         .set_key_value_metadata(Some(metadata))
-        .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_compression(Compression::LZ4_RAW);
     for &index in [schema.id_column(), schema.vector_column()].iter().chain(schema.blob_columns()) {
@@ -96,7 +146,7 @@ fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
 fn write_batches(
     output: &mut Vec<u8>,
     schema: &TableSchema,
-    batches: Vec<RecordBatch>,
+    groups: Vec<RowGroup>,
     properties: WriterProperties,
 ) -> ParquetResult<ParquetMetaData> {
     let vector_column = schema.vector_column();
@@ -108,29 +158,27 @@ fn write_batches(
     let file_schema = Arc::new(Schema::new(fields));
 
     let mut writer = ArrowWriter::try_new(output, file_schema.clone(), Some(properties))?;
-    for batch in batches {
-        let (_, mut columns, _) = batch.into_parts();
-        let components = columns[vector_column].as_fixed_size_list().values();
-        let buffer = components.as_primitive::<Float32Type>().values().inner().clone();
-        columns[vector_column] =
-            Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
-        let item_count = columns.iter().map(|column| count_list_items(&column.to_data())).sum();
-        let batch = RecordBatch::try_new(file_schema.clone(), columns)?;
-        let slice_row_count = count_batch_rows(batch.num_rows(), item_count);
-        for start in (0..batch.num_rows()).step_by(slice_row_count) {
-            writer.write(&batch.slice(start, slice_row_count.min(batch.num_rows() - start)))?;
+    for group in groups {
+        for batch in group.batches {
+            let (_, mut columns, _) = batch.into_parts();
+            let components = columns[vector_column].as_fixed_size_list().values();
+            let buffer = components.as_primitive::<Float32Type>().values().inner().clone();
+            columns[vector_column] =
+                Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
+            writer.write(&RecordBatch::try_new(file_schema.clone(), columns)?)?;
         }
+        writer.flush()?;
     }
     writer.close()
 }
 
-/// Returns the number of values in `array` beyond one for each row and leaf column.
-fn count_list_items(array: &ArrayData) -> usize {
-    let children = array.child_data().iter();
-    children.map(|child| child.len().saturating_sub(array.len()) + count_list_items(child)).sum()
+fn count_stored_items(groups: &[RowGroupMetaData]) -> usize {
+    (groups.iter().flat_map(|group| group.columns()))
+        .filter(|chunk| chunk.column_descr().max_rep_level() > 0)
+        .fold(0, |sum: usize, chunk| sum.saturating_add(chunk.num_values() as usize))
 }
 
-/// Returns how many of `row_count` rows with `item_count` list items to encode or decode at once.
+/// Returns how many of `row_count` rows with `item_count` list items to decode at once.
 fn count_batch_rows(row_count: usize, item_count: usize) -> usize {
     row_count.div_ceil(item_count / MAX_BATCH_ITEM_COUNT + 1).max(1)
 }
@@ -261,15 +309,52 @@ impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
 
     /// Returns all columns but the vectors, in batches of at most `max_row_count` rows.
     pub fn read_other_columns(self, max_row_count: usize) -> Result<impl RecordBatchReader> {
-        let Self { builder, other_leaves, row_count, .. } = self;
+        let Self { file, builder, other_leaves, row_count, .. } = self;
         let projection = ProjectionMask::leaves(builder.parquet_schema(), other_leaves);
-        let item_count = (builder.metadata().row_groups().iter().flat_map(|group| group.columns()))
-            .filter(|chunk| chunk.column_descr().max_rep_level() > 0)
-            .fold(0usize, |sum, chunk| sum.saturating_add(chunk.num_values() as usize));
+        let metadata = ArrowReaderMetadata::try_new(builder.metadata().clone(), Default::default())
+            .map_err(Error::data_corrupted)?;
+        let item_count = count_stored_items(builder.metadata().row_groups());
         let batch_size = count_batch_rows(row_count, item_count).min(max_row_count);
-        let reader = builder.with_projection(projection).with_batch_size(batch_size).build();
-        let reader = reader.map_err(Error::data_corrupted)?;
-        let schema = reader.schema();
-        Ok(RecordBatchIterator::new(reader.map(|batch| restore_struct_nulls(batch?)), schema))
+        let group_count = builder.metadata().num_row_groups();
+        // `batch_size` follows the mean row, so a batch also ends with its row group, unless it has all rows.
+        let step = if batch_size >= row_count { group_count.max(1) } else { 1 };
+        let empty_reader =
+            builder.with_projection(projection.clone()).with_row_groups(Vec::new()).build();
+        let schema = empty_reader.map_err(Error::data_corrupted)?.schema();
+        let batches = (0..group_count).step_by(step).flat_map(move |start| {
+            let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(
+                T::clone(&file),
+                metadata.clone(),
+            )
+            .with_projection(projection.clone())
+            .with_row_groups((start..start + step).collect())
+            .with_batch_size(batch_size)
+            .build();
+            read_batches(reader, &metadata.metadata().row_groups()[start..start + step])
+        });
+        Ok(RecordBatchIterator::new(batches, schema))
     }
+}
+
+/// Yields the batches of `reader`, which reads `groups`. Each waits for the memory to decode it.
+fn read_batches(
+    reader: ParquetResult<ParquetRecordBatchReader>,
+    groups: &[RowGroupMetaData],
+) -> impl Iterator<Item = Result<RecordBatch, ArrowError>> + use<> {
+    let byte_count = count_stored_items(groups).saturating_mul(LIST_ITEM_BYTES);
+    let mut unread_row_count: i128 = groups.iter().map(|group| i128::from(group.num_rows())).sum();
+    let mut unfinished_reader = Some(reader);
+    iter::from_fn(move || {
+        let reader = unfinished_reader.take()?;
+        let _memory = ConversionMemory::reserve_bytes(byte_count);
+        let read_batch = || {
+            let mut reader = reader?;
+            let Some(batch) = reader.next().transpose()? else { return Ok(None) };
+            unread_row_count -= batch.num_rows() as i128;
+            // A reader keeps the levels of its last batch, so it must not outlive the last reservation.
+            unfinished_reader = (unread_row_count != 0).then_some(Ok(reader));
+            restore_struct_nulls(batch).map(Some)
+        };
+        read_batch().transpose()
+    })
 }

@@ -1,6 +1,7 @@
 //! Segments: immutable Parquet files of rows, and their form in memory.
 
 mod block_file;
+mod conversion;
 mod encoding;
 mod gather;
 mod id_index;
@@ -21,8 +22,10 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use self::block_file::BlockFile;
+use self::conversion::reserve_encoder_memory;
+pub use self::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
 pub use self::encoding::SegmentDecoder;
-use self::encoding::{decode_segment, encode_segment};
+use self::encoding::{decode_segment, encode_segment, split_row_groups};
 pub use self::gather::gather_columns;
 pub use self::id_index::IdIndex;
 use self::pack_list::build_pack_list;
@@ -173,13 +176,19 @@ pub async fn write_segment(
     let memory_bytes = count_array_bytes(batches.iter().flat_map(RecordBatch::columns))?;
     let (min_id, max_id) = compute_id_range(schema, &batches)?;
 
+    let groups = split_row_groups(schema, &batches);
+    let max_item_count = groups.iter().map(|group| group.item_count).max().unwrap_or(0);
+    let permit = reserve_encoder_memory(max_item_count * LIST_ITEM_BYTES).await;
+
     let (schema, known_packs) = (schema.clone(), known_packs.to_vec());
     let encode = move || {
+        let _permit = permit;
         let packs = build_pack_list(&schema, &batches, &known_packs)?;
+        drop(batches);
         let blob_bytes = packs.iter().map(|usage| usage.referenced_bytes).sum();
         let is_embedded = packs.is_empty() || memory_bytes <= MAX_EMBEDDING_SEGMENT_BYTES;
         let pack_list = (!is_embedded).then(|| encode_pack_list(&packs)).transpose()?;
-        let segment = encode_segment(&schema, batches, is_embedded.then_some(packs), memory_bytes)?;
+        let segment = encode_segment(&schema, groups, is_embedded.then_some(packs), memory_bytes)?;
         Ok((segment, pack_list, blob_bytes))
     };
     let (segment, pack_list, blob_bytes) = run_cpu_task(memory_bytes, encode).await?;

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use arrow::array::StringArray;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::json::ReaderBuilder;
 use bytes::Bytes;
@@ -132,11 +133,43 @@ async fn pack_list_is_a_separate_file_only_for_a_large_segment() {
 #[test]
 fn unknown_format_version_is_refused() {
     let (schema, rows) = create_rows(&[1]);
-    let mut bytes = encode_segment(&schema, vec![rows], None, 1000).unwrap().to_vec();
+    let mut bytes =
+        encode_segment(&schema, split_row_groups(&schema, &[rows]), None, 1000).unwrap().to_vec();
     let entry = b"pinrank.format_version\x18\x011";
     let offset = bytes.windows(entry.len()).position(|window| window == entry).unwrap();
     bytes[offset + entry.len() - 1] = b'2';
     let error = decode_segment(bytes.into(), u64::MAX).err().unwrap();
     assert_eq!(error.code, ErrorCode::DataCorrupted);
     assert!(error.message.contains("format version 2"), "{error}");
+}
+
+/// Decodes 40 adjacent rows of 1 MiB among 4,000 short ones, in batches of 1 MiB by the mean row.
+fn check_batches_of_skewed_rows(
+    create_groups: fn(&TableSchema, &[RecordBatch]) -> Vec<encoding::RowGroup>,
+) {
+    let (schema, rows) = create_rows(&Vec::from_iter(0..4000));
+    let captions = (0..4000).map(|row| "c".repeat(usize::from(row < 40) << 20));
+    let (column, mut columns) = (schema.find_column("Utf8").unwrap(), rows.columns().to_vec());
+    columns[column] = Arc::new(StringArray::from_iter_values(captions));
+    let rows = [RecordBatch::try_new(rows.schema(), columns).unwrap()];
+    let bytes = encode_segment(&schema, create_groups(&schema, &rows), None, 50 << 20).unwrap();
+    assert!(decode_segment(bytes.clone(), 50 << 20).unwrap().1 == rows[0].columns());
+    for batch in SegmentDecoder::new(bytes, 50 << 20).unwrap().read_other_columns(100).unwrap() {
+        let byte_count = count_array_bytes(batch.unwrap().columns()).unwrap();
+        assert!(byte_count <= 17 << 20, "a batch has {byte_count} bytes");
+    }
+}
+
+#[test]
+fn adjacent_large_rows_are_decoded_in_small_batches() {
+    check_batches_of_skewed_rows(split_row_groups);
+}
+
+/// Releases before 0.2.0 cut row groups by their compressed size.
+#[test]
+#[should_panic(expected = "a batch has")]
+fn adjacent_large_rows_of_one_row_group_are_decoded_in_small_batches() {
+    check_batches_of_skewed_rows(|_, rows| {
+        vec![encoding::RowGroup { batches: rows.to_vec(), ..Default::default() }]
+    });
 }
