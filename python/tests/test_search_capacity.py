@@ -225,14 +225,48 @@ def test_merge_check_ignores_a_search_group_without_live_nodes(tmp_path):
             merge_long_captions(table, 26_000)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the check of an upsert assumes free disk space until a move to a file has failed",
-)
 def test_first_upsert_that_exceeds_memory_and_disk_space_is_refused(client, tmp_path):
     [directory] = tmp_path.rglob("search")
     directory.rmdir()
     table = create_caption_table(client)
     with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
         table.upsert(generate_rows(26_000, 26_000) | {"caption": ["c" * 3000] * 26_000})
+    assert table.upsert(generate_rows(26_000, 5000)).row_count == 5000
+
+
+def test_upsert_that_exceeds_only_memory_is_accepted(client):
+    table, rows = create_caption_table(client), generate_rows(26_000, 26_000)
+    table.upsert(rows | {"caption": ["c" * 3000] * 26_000})
+    assert find_best_id(table, rows["embedding"][7]) == 26_007
+
+
+@pytest.fixture
+def full_disk_table(client, tmp_path):
+    [directory] = tmp_path.rglob("search")
+    directory.rmdir()
+    return create_caption_table(client)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="rows count only after a failed move"
+)
+def test_upsert_that_fits_only_without_the_rows_in_memory_is_refused(full_disk_table):
+    with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+        full_disk_table.upsert(generate_rows(26_000, 15_000))
+
+
+class RefusedMergeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedMergeError, reason="replaced values count too")
+def test_merge_that_shortens_values_is_accepted_by_a_full_node(client, full_disk_table):
+    full_disk_table.merge({"id": np.arange(4000), "caption": ["c" * 450] * 4000})
+    # Each of these is too small to be checked.
+    for first_id in range(4000, 8000, 1000):
+        full_disk_table.merge({"id": np.arange(1000) + first_id, "caption": ["c" * 3000] * 1000})
+    wait_until(lambda: get_search_status(client)["required_bytes"] > 26_000 * DIMENSION * 4)
+    try:
+        full_disk_table.merge({"id": np.arange(4000), "caption": ["c" * 300] * 4000})
+    except pinrank.InvalidArgumentError as error:
+        raise RefusedMergeError from error

@@ -22,7 +22,7 @@ mod tests;
 
 pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
 pub use commit::{
-    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, TableWriter,
+    LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,
     WriterContext,
 };
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
-use pinrank_table::{SegmentRef, ShardId};
+use pinrank_table::{PatchedTable, SegmentRef};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,35 @@ struct ProposedTable<'a> {
 impl ProposedTable<'_> {
     fn count_bytes(&self, segments: &[SegmentRef], stores_rows: bool) -> usize {
         segments.iter().map(|item| estimate_required_bytes(self.schema, item, stores_rows)).sum()
+    }
+
+    /// Fails if the node that gave `answer` has neither the disk space nor the memory for its share to grow
+    /// from `previous` to `segments`.
+    fn check_growth(
+        &self,
+        address: &str,
+        answer: CapacityReply,
+        previous: &[SegmentRef],
+        segments: &[SegmentRef],
+    ) -> Result<()> {
+        let count_row_bytes =
+            |segments| self.count_bytes(segments, false) - self.count_bytes(segments, true);
+        let mut row_bytes = count_row_bytes(segments);
+        // `stores_rows` stays true on a full disk until a move to a file has failed.
+        if answer.capacity.stores_rows {
+            row_bytes = (row_bytes.saturating_sub(count_row_bytes(previous)))
+                .saturating_sub(answer.disk_bytes as usize);
+            if row_bytes == 0 {
+                return Ok(());
+            }
+        }
+        let capacity = Capacity { stores_rows: false, ..answer.capacity };
+        capacity.check_table(
+            address,
+            self.schema,
+            self.count_bytes(segments, true) + row_bytes,
+            true,
+        )
     }
 }
 
@@ -139,7 +168,12 @@ impl SearchCluster {
                 let check_table = |capacity: Capacity| {
                     capacity.check_table(&address, schema, required_bytes, receives_rows)
                 };
-                let outcome = check_table(capacity);
+                let mut outcome = check_table(capacity);
+                if let Some(answer) = answer.filter(|_| receives_rows) {
+                    let previous = list_owned_segments(group, node_id, retained);
+                    outcome =
+                        table.check_growth(&address, answer, &previous, &segments).and(outcome);
+                }
                 check.is_contended |= receives_rows
                     && answer
                         .is_some_and(|answer| check_table(answer.subtract_reservations()).is_err());
@@ -155,14 +189,9 @@ impl SearchCluster {
 
     /// Refuses patch values if every live group has a node that reports too little disk space and memory
     /// for the growth from `previous` to `segments`. A silent node refuses nothing.
-    pub(super) async fn check_full_disks(
-        &self,
-        table_id: TableId,
-        schema: &TableSchema,
-        previous: &[SegmentRef],
-        segments: &[SegmentRef],
-        patched_shards: &[ShardId],
-    ) -> Result<()> {
+    pub(super) async fn check_full_disks(&self, table: PatchedTable<'_>) -> Result<()> {
+        let PatchedTable { snapshot, previous, segments, patched_shards } = table;
+        let (table_id, schema) = (snapshot.id.table_id, &snapshot.schema);
         let routes = self.state.routes.get_routes().unwrap_or_default();
         let table = ProposedTable { table_id, schema, retained: segments, added: &[] };
         let answers = self.request_capacities(&routes, &routes.assignment, table).await;
@@ -172,22 +201,9 @@ impl SearchCluster {
                 let answer = answers
                     .get(&node.id)
                     .filter(|_| patched_shards.iter().copied().any(is_owned))?;
-                let count_owned_bytes = |segments: &[SegmentRef], stores_rows| -> usize {
-                    let owned = segments.iter().filter(|segment| is_owned(segment.shard));
-                    owned.map(|segment| estimate_required_bytes(schema, segment, stores_rows)).sum()
-                };
-                let mut byte_count = count_owned_bytes(segments, false);
-                // `stores_rows` stays true on a full disk until a move to a file has failed.
-                if answer.capacity.stores_rows {
-                    let added_bytes = byte_count.saturating_sub(count_owned_bytes(previous, false));
-                    let excess_bytes = added_bytes.saturating_sub(answer.disk_bytes as usize);
-                    if excess_bytes == 0 {
-                        return None;
-                    }
-                    byte_count = count_owned_bytes(segments, true) + excess_bytes;
-                }
-                let capacity = Capacity { stores_rows: false, ..answer.capacity };
-                capacity.check_table(&node.address, schema, byte_count, true).err()
+                let [previous, segments] =
+                    [previous, segments].map(|all| list_owned_segments(group, node.id, all));
+                table.check_growth(&node.address, *answer, &previous, &segments).err()
             });
             GroupCheck { refusal, ..GroupCheck::default() }
         };
@@ -216,6 +232,10 @@ impl SearchCluster {
         }));
         answers.await.into_iter().flatten().collect()
     }
+}
+
+fn list_owned_segments(group: &Group, node_id: NodeId, segments: &[SegmentRef]) -> Vec<SegmentRef> {
+    segments.iter().copied().filter(|segment| group.get_owner(segment.shard) == node_id).collect()
 }
 
 /// Returns the groups with a live member, or all groups if none has one.

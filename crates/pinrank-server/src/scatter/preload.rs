@@ -12,7 +12,7 @@ use itertools::Itertools;
 use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::continue_request;
-use pinrank_table::{Preloader, Readiness, SegmentRef, ShardId, Snapshot};
+use pinrank_table::{PatchedTable, Preloader, Readiness, SegmentRef, ShardId, Snapshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -55,15 +55,8 @@ impl Preloader for SearchCluster {
         self.check_groups(table_id, schema, retained, added).await
     }
 
-    async fn check_patch_capacity(
-        &self,
-        table_id: TableId,
-        schema: &TableSchema,
-        previous: &[SegmentRef],
-        segments: &[SegmentRef],
-        patched_shards: &[ShardId],
-    ) -> Result<()> {
-        self.check_full_disks(table_id, schema, previous, segments, patched_shards).await
+    async fn check_patch_capacity(&self, table: PatchedTable<'_>) -> Result<()> {
+        self.check_full_disks(table).await
     }
 
     async fn preload_segments(

@@ -50,7 +50,7 @@ mod value_key;
 mod writer;
 
 pub(crate) use part::WriteFiles;
-pub use preload::{Preloader, Readiness};
+pub use preload::{PatchedTable, Preloader, Readiness};
 pub(crate) use request::Mutation;
 pub(crate) use request_log::mark_outcome_unknown;
 pub use row_source::{LocalRowSource, RowAddress, RowSource};

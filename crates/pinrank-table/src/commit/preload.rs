@@ -31,6 +31,19 @@ pub enum Readiness {
     AllReplicas,
 }
 
+/// A table before and after a merge. The `memory_bytes` of its segments include their patch values.
+#[derive(Clone, Copy)]
+pub struct PatchedTable<'a> {
+    /// The version before the merge.
+    pub snapshot: &'a Snapshot,
+    /// The segments before the merge.
+    pub previous: &'a [SegmentRef],
+    /// The segments after the merge.
+    pub segments: &'a [SegmentRef],
+    /// The shards whose rows the merge changes.
+    pub patched_shards: &'a [ShardId],
+}
+
 /// The search nodes, as a commit that adds files sees them.
 #[async_trait]
 pub trait Preloader: Send + Sync + 'static {
@@ -55,17 +68,9 @@ pub trait Preloader: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Fails with `INVALID_ARGUMENT` if a node with a full disk owns one of `patched_shards`, and its share
-    /// of `segments` would not fit in its memory. Their `memory_bytes` include their patch values.
-    /// `previous` are the segments before the write.
-    async fn check_patch_capacity(
-        &self,
-        _table_id: TableId,
-        _schema: &TableSchema,
-        _previous: &[SegmentRef],
-        _segments: &[SegmentRef],
-        _patched_shards: &[ShardId],
-    ) -> Result<()> {
+    /// Fails with `INVALID_ARGUMENT` if the new values of `table` would fit in neither the disk space nor
+    /// the memory of their nodes.
+    async fn check_patch_capacity(&self, _table: PatchedTable<'_>) -> Result<()> {
         Ok(())
     }
 
@@ -196,17 +201,10 @@ impl TableWriter {
         let patched_ids: HashSet<_> =
             entry.patch_edits.iter().map(|edit| edit.segment_id).chain(added_ids).collect();
         let patched = segments.iter().filter(|segment| patched_ids.contains(&segment.file.id));
-        let (preloader, shards) =
-            (&self.context.preloader, Vec::from_iter(patched.map(|segment| segment.shard)));
-        preloader
-            .check_patch_capacity(
-                snapshot.id.table_id,
-                &snapshot.schema,
-                &previous,
-                &segments,
-                &shards,
-            )
-            .await
+        let patched_shards = &Vec::from_iter(patched.map(|segment| segment.shard));
+        let table =
+            PatchedTable { snapshot, previous: &previous, segments: &segments, patched_shards };
+        self.context.preloader.check_patch_capacity(table).await
     }
 
     /// A takedown may be waiting, so the loads continue without it after a short time. Nothing waits
