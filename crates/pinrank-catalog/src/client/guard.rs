@@ -34,6 +34,11 @@ impl Catalog {
         *self.shared.guard.lock() = Some(Guard { compares, last_reply_time: Instant::now() });
     }
 
+    pub(crate) fn find_guard_compare(&self, key: &str) -> Option<Compare> {
+        let guard = self.shared.guard.lock();
+        guard.as_ref()?.compares.iter().find(|compare| compare.range.start == key).cloned()
+    }
+
     /// Sends `request` to `endpoint`, and returns a reply only from a connection on which the
     /// guard has held.
     pub(super) async fn call_with_guard(

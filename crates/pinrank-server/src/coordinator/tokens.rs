@@ -94,9 +94,10 @@ impl Coordinator {
         Ok(CreatedToken { token_id, token: secret.create_limited_token(role, token_id, &limits) })
     }
 
-    /// Omits expired tokens, and deletes their records.
+    /// Omits expired tokens and those of a replaced secret, and deletes their records.
     pub(super) async fn list_tokens(&self) -> Result<TokenList> {
         let catalog = self.context.tables.catalog();
+        let secret_revision = catalog.read_secret_revision().await?;
         let issued_entries = catalog.list(ISSUED_PREFIX).await?.entries;
         let limit_entries = catalog.list(LIMITS_PREFIX).await?.entries;
         let mut limits_by_token: HashMap<TokenId, TokenLimits> =
@@ -105,7 +106,7 @@ impl Coordinator {
         for entry in issued_entries {
             let (token_id, role, name) = entry.decode()?;
             let limits = limits_by_token.remove(&token_id).unwrap_or_default();
-            if limits.is_expired() {
+            if limits.is_expired() || entry.mod_revision < secret_revision {
                 deletions.extend(create_deletions(token_id));
             } else {
                 let (expires_at, tables) = (limits.expires_at().map(Into::into), limits.tables);

@@ -146,6 +146,7 @@ impl Node {
             worker_sample::add_routes(&mut router, membership.clone(), context.rpc_client.clone());
             background_tasks.spawn(status::run_evaluations(context.clone()));
             background_tasks.spawn(coordinator.clone().run_maintenance());
+            background_tasks.spawn(revocations::release_replaced_secret_leases(tables.clone()));
         }
         if let Some(service) = service {
             if config.roles.fetch {

@@ -1,9 +1,14 @@
-//! Keeps a node's set of revoked tokens equal to the catalog's.
+//! Keeps a node's set of revoked tokens equal to the catalog's, and ends the leases of a replaced secret.
+
+use std::time::Duration;
 
 use pinrank_catalog::{Catalog, Mirror};
 use pinrank_core::{Result, TokenId};
 use pinrank_rpc::Authenticator;
-use pinrank_table::REVOKED_TOKEN_PREFIX;
+use pinrank_table::{REVOKED_TOKEN_PREFIX, Tables};
+use tokio::time::sleep;
+
+const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Applies the revocations so far, and returns a task that applies later ones.
 pub(super) async fn follow_revocations(
@@ -21,4 +26,12 @@ pub(super) async fn follow_revocations(
             apply_revocations();
         }
     })
+}
+
+/// Retries until it succeeds once. That suffices, because the next replacement stops this node.
+pub(super) async fn release_replaced_secret_leases(tables: Tables) {
+    while let Err(error) = tables.release_replaced_secret_leases().await {
+        tracing::warn!(%error, "cannot release the leases of a replaced secret's tokens");
+        sleep(RELEASE_RETRY_DELAY).await;
+    }
 }

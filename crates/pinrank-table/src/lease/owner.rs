@@ -10,7 +10,7 @@ use super::Pin;
 use super::exact::LeaseRecord;
 use super::hold::{Hold, Holder, LeaseTerms};
 use crate::Tables;
-use crate::keys::{LEASE_PREFIX, TableKeys};
+use crate::keys::{LEASE_PREFIX, TableKeys, parse_key_suffix};
 
 /// Followed by the ID of a revoked token. No lease is granted to that token while the key exists.
 pub const REVOKED_TOKEN_PREFIX: &str = "tokens/revoked/";
@@ -59,6 +59,21 @@ impl Tables {
                 {
                     self.release_lease(terms.id).await?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every lease that was granted before the last replacement of the cluster's secret.
+    pub async fn release_replaced_secret_leases(&self) -> Result<()> {
+        let secret_revision = self.catalog().read_secret_revision().await?;
+        if secret_revision == 0 {
+            return Ok(());
+        }
+        for entry in self.catalog().list(LEASE_PREFIX).await?.entries {
+            // A renewal does not rewrite this key.
+            if entry.mod_revision < secret_revision {
+                self.release_lease(parse_key_suffix(&entry.key)?).await?;
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ use crate::cluster::member_view::{MEMBER_PREFIX, MemberRecord};
 use crate::{Compare, KeyRange, Membership, Operation, RangeQuery, Transaction, encode_value};
 
 /// Followed by the fingerprint of each secret that has been replaced.
-const RETIRED_SECRET_PREFIX: &str = "cluster/retired-secrets/";
+pub(super) const RETIRED_SECRET_PREFIX: &str = "cluster/retired-secrets/";
 /// Holds the store's evidence at the acceptance of a rollback, until a coordinator has replaced that.
 pub(super) const ACCEPTED_STORE_KEY: &str = "cluster/accepted-store";
 /// The number of members that a node without evidence asks at the same time.

@@ -21,16 +21,16 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ClusterId, Error, NodeId, Result, TokenId};
 use tokio::sync::SetOnce;
 
-use self::admission::{ACCEPTED_STORE_KEY, Admission};
+use self::admission::{ACCEPTED_STORE_KEY, Admission, RETIRED_SECRET_PREFIX};
 pub use self::callers::CallerVerifier;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
 use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
-use self::verifier::{CLUSTER_ID_KEY, CatalogView, Verifier};
+use self::verifier::{CLUSTER_ID_KEY, CatalogView, STATE_KEY, Verifier};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
-use crate::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
+use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
 
 const LOCK_FILE_NAME: &str = "identity.lock";
 
@@ -134,6 +134,21 @@ impl NodeIdentity {
     /// Stores the highest revision seen, without a call to the catalog.
     pub async fn persist_revision(&self) {
         self.witness.persist_evidence().await;
+    }
+}
+
+impl Catalog {
+    /// Returns the revision at which the cluster's secret was last replaced, or 0. A key that was
+    /// last written before that revision comes from a node with a replaced secret.
+    pub async fn read_secret_revision(&self) -> Result<Revision> {
+        let entries = self.list(RETIRED_SECRET_PREFIX).await?.entries;
+        Ok(entries.iter().map(|entry| entry.create_revision).max().unwrap_or(0))
+    }
+
+    /// Returns a condition that fails once this node must exit because the cluster's secret or
+    /// history has changed, or `None` if this handle belongs to no node.
+    pub(crate) fn get_state_guard(&self) -> Option<Compare> {
+        self.find_guard_compare(STATE_KEY)
     }
 }
 

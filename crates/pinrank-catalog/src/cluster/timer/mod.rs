@@ -80,6 +80,8 @@ impl ExpiryTimer {
         let fence = KeyRange::key(self.definition.format_fence_key());
         let revision = self.catalog.get_highest_revision();
         transaction.compares.push(Compare::unmodified_since(fence, revision));
+        // A lease that follows the replacement of the secret counts as one of a valid token.
+        transaction.compares.extend(self.catalog.get_state_guard());
         transaction.success.push(self.create_restart());
         Ok(self.catalog.transact_idempotent(transaction).await?.succeeded)
     }
