@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{sleep, timeout};
@@ -77,12 +79,43 @@ impl EndpointPool {
                  database of one of them is damaged",
                 first_query.range.start,
             )))),
-            // A write cannot be repeated, and any erasure would make some outcomes unknown.
-            Outcome::Compacted if request.is_read() => Err(CallError::NotApplied(format!(
-                "revision {revision} was compacted before another member confirmed the reply"
-            ))),
-            _ => Ok(()),
+            Outcome::Compacted => {
+                let cause = format!(
+                    "revision {revision} was compacted before another member confirmed the reply"
+                );
+                if request.is_read() {
+                    return Err(CallError::NotApplied(cause));
+                }
+                // A write cannot be repeated, and every erasure compacts the history.
+                let is_confirmed = self.compare_current_records(index, &queries, &results).await;
+                if is_confirmed { Ok(()) } else { Err(CallError::Unknown(cause)) }
+            }
+            Outcome::Unanswered | Outcome::Confirmed => Ok(()),
         }
+    }
+
+    /// Returns whether another endpoint has the `results` of endpoint `index` in its current state.
+    /// The reads are linearizable, because a lagging member can equal one that has lost a record.
+    async fn compare_current_records(
+        &self,
+        index: usize,
+        queries: &[RangeQuery],
+        results: &[&RangeResult],
+    ) -> bool {
+        let queries = queries.iter().map(|query| RangeQuery { revision: None, ..query.clone() });
+        let request = Request::Transact(Transaction::new([], queries.map(Operation::Get)));
+        let other_indexes = (0..self.endpoints.len()).filter(|&other_index| other_index != index);
+        let mut replies = FuturesUnordered::from_iter(other_indexes.map(|other_index| {
+            timeout(CONFIRMATION_TIMEOUT, self.endpoints[other_index].backend.call(&request))
+        }));
+        while let Some(reply) = replies.next().await {
+            if let Ok(Ok(response)) = reply
+                && has_same_results(results, &response.into_transaction().reads)
+            {
+                return true;
+            }
+        }
+        false
     }
 
     /// Fails while this node reaches no second member. Nothing is sent then, so its leases expire
@@ -157,8 +190,7 @@ impl EndpointPool {
                 CallError::Compacted => Outcome::Compacted,
                 _ => Outcome::Unanswered,
             })?;
-            let mut pairs = std::iter::zip(results, &other_results);
-            let is_equal = pairs.all(|(result, other)| has_same_records(result, other));
+            let is_equal = has_same_results(results, &other_results);
             if is_equal { Ok(other_index) } else { Err(Outcome::Contradicted) }
         };
         let mut outcome = Outcome::Unanswered;
@@ -264,6 +296,10 @@ fn may_change_keys(operation: &Operation) -> bool {
         Operation::Put { .. } => true,
         Operation::Delete(range) => range.start != PROBE_KEY,
     }
+}
+
+fn has_same_results(results: &[&RangeResult], other_results: &[RangeResult]) -> bool {
+    std::iter::zip(results, other_results).all(|(result, other)| has_same_records(result, other))
 }
 
 fn has_same_records(result: &RangeResult, other: &RangeResult) -> bool {

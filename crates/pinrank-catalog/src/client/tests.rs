@@ -4,7 +4,7 @@ use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
 use super::*;
-use crate::backend::{Backend, CallResult};
+use crate::backend::{Backend, CallError, CallResult};
 use crate::{Compare, WatchStream, WatchUpdate, encode_value};
 
 const FREQUENT_FAULTS: FaultConfig = FaultConfig {
@@ -256,6 +256,50 @@ async fn compare_with_a_lost_key_is_not_reported() {
                     Err(error) => assert_eq!(error.code, ErrorCode::CommitUnknown),
                 }
             }
+        }
+    }
+}
+
+/// A member whose history is compacted before each confirmation reaches it.
+struct CompactedMember(Arc<dyn Backend>);
+
+#[async_trait::async_trait]
+impl Backend for CompactedMember {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        self.0.call(request).await
+    }
+
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        self.0.watch(range, from_revision).await
+    }
+
+    async fn read_history(&self, _: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+        Err(CallError::Compacted)
+    }
+}
+
+fn create_client_with_compactions(client: &Catalog, seed: u64) -> Catalog {
+    let endpoints = client.shared.pool.endpoints.iter();
+    let endpoints = endpoints
+        .map(|endpoint| Endpoint::new("test", Arc::new(CompactedMember(endpoint.backend.clone()))));
+    Catalog::new(endpoints.collect(), CatalogConfig::DEFAULT_MEMBER_TTL, seed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_with_a_compacted_revision_is_reported_only_if_another_member_agrees() {
+    let creation = Transaction::new([Compare::absent("key")], [Operation::put("key", "new")]);
+    for seed in 0..8 {
+        let intact_client = create_client(&Catalog::in_memory(), seed, FaultConfig::default()).0;
+        let client = create_client_with_compactions(&intact_client, seed);
+        for expected in [true, false] {
+            assert_eq!(client.transact(creation.clone()).await.unwrap().succeeded, expected);
+        }
+
+        let client =
+            create_client_with_compactions(&create_client_with_lost_key(seed).await.0, seed);
+        match client.transact(creation.clone()).await {
+            Ok(result) => assert!(!result.succeeded, "only the damaged member has the write"),
+            Err(error) => assert_eq!(error.code, ErrorCode::CommitUnknown),
         }
     }
 }
