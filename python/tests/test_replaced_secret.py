@@ -11,7 +11,7 @@ from support.flight import StockClient
 
 
 def create_leases(cluster):
-    """Lease `photos` with a new token, and with the admin token, which the catalog does not list."""
+    """Lease `photos` with a new token, and with the admin token, which is not listed."""
     tokens = [cluster.connect_client().create_token("read")["token"], cluster.token]
     clients = [StockClient(cluster.urls[0], token) for token in tokens]
     return {
