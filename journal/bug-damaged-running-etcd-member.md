@@ -40,5 +40,8 @@ reach then, and a lost record looks exactly like one that was never written. Ref
 damage. Only a digest of all keys, updated by each transaction, could show the loss, and etcd deletes the keys of an expired lease without one.
 `lost_key_is_not_reported_as_absent_while_no_intact_member_answers` is an expected failure.
 
-The success of a write is not confirmed if it changes only keys under `cluster/`, or if its revision is compacted before the second
-member is asked. [Watches](bug-watch-misses-event.md) have their own correction.
+The success of a write is not confirmed if it changes only keys under `cluster/`.
+[Watches](bug-watch-misses-event.md) and [compacted revisions](bug-compacted-write-is-not-confirmed.md) have their own corrections.
+
+**Untried:** Identifying an endpoint's voter by the member ID in its earlier replies, which would cover other names. A load balancer
+that has kept one connection would pass for one voter, so its death could [stop every node](bug-dead-load-balancer-stops-nodes.md) again.

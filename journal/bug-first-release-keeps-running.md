@@ -12,5 +12,7 @@
 
 **Cost and limit:** After those nodes were killed, the first start waits for their member TTL. A node of 0.1.0 that is paused or cut off
 for longer than that TTL during the upgrade is no member, and cannot be told from a stopped one.
+Reproduced with both releases: the resumed node still ran 16 s later and accepted a revoked token, but its searches and its create failed with
+`DATA_CORRUPTED`. No test shows this, because it needs the program of 0.1.0.
 
 The tester's script expected the new nodes to start beside the old one. A corrected copy checks that the two releases never serve together.

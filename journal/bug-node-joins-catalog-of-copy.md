@@ -24,3 +24,5 @@ can observe is then as after a real restore, or in a drill, where it must delete
 
 **Rejected:** Comparing `--catalog` with its last value, because a real restore can be on a new etcd too. Requiring `--accept-rollback` on
 every node, which would keep each node that was down during a restore from returning by itself.
+
+That last option would prevent the loss. It was rejected for its cost, by reasoning, and has not been built.

@@ -10,7 +10,8 @@
 that start together do not refuse each other's rewrite. It compares the state before it continues. A store with another history does not
 record a rollback while a coordinator of the previous release is a member, because that coordinator cannot be asked for its evidence.
 
-**Test:** `a_node_that_is_refused_after_its_admission_keeps_the_state_of_an_earlier_release`,
+**Test:** `test_only_an_accepted_node_excludes_earlier_releases`,
+`a_node_that_is_refused_after_its_admission_keeps_the_state_of_an_earlier_release`,
 `the_store_of_a_copy_does_not_stop_the_coordinators_of_an_earlier_release`,
 `a_node_that_starts_during_an_upgrade_is_refused_only_if_the_state_has_changed`.
 
