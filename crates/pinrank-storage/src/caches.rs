@@ -152,12 +152,21 @@ async fn restore_deleted_record(context: &Context) -> Result<()> {
 
 async fn record_disk_cache(context: &Context, has_files: bool) -> Result<()> {
     let node = OfflineNode { node_id: context.node_id, address: context.address.clone() };
+    record_node_cache(&context.catalog, node, has_files).await
+}
+
+pub(crate) async fn record_node_cache(
+    catalog: &Catalog,
+    node: OfflineNode,
+    may_have_files: bool,
+) -> Result<()> {
+    let cause = describe_cause(node.node_id);
     let mut operations = vec![create_record(node)];
     // The disk may be older than deletions that the controller considers complete.
-    if has_files {
-        operations.push(PendingDeletion::Caches.create_record(&describe_cause(context.node_id)));
+    if may_have_files {
+        operations.push(PendingDeletion::Caches.create_record(&cause));
     }
-    context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
 }
 
 /// Returns the operation that records a cache on the disk of `node`.

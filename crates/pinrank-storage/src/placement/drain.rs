@@ -6,7 +6,7 @@ use pinrank_core::{Error, ErrorCode, NodeId, Result};
 use super::PlacementMap;
 use super::map::{WorkerRecord, WorkerState};
 use crate::context::Context;
-use crate::{caches, controller, tombstone, upload};
+use crate::{OfflineNode, caches, controller, tombstone, upload};
 
 /// Records whether `node_id` is drained. Draining an offline node, whatever its roles, also
 /// declares that its process has terminated and that its disk is destroyed.
@@ -17,16 +17,23 @@ pub(crate) async fn set_draining(
 ) -> Result<()> {
     // All steps use one view, so that they agree on whether the node is offline.
     let nodes = context.get_nodes();
-    let is_discarded = is_draining && nodes.iter().all(|node| node.id != node_id);
+    let is_offline = nodes.iter().all(|node| node.id != node_id);
+    let is_discarded = is_draining && is_offline;
     let had_uploads = is_discarded && upload::close_uploads(context, node_id).await?;
     let had_cache = is_discarded && caches::forget_disk_cache(&context.catalog, node_id).await?;
-    let was_discarded = context.placement.refresh_map().await?.is_discarded(node_id);
+    let map = context.placement.refresh_map().await?;
+    // The disk exists after all, and its missed deletions were not recorded.
+    let is_disk_restored = !is_draining && map.is_discarded(node_id);
+    // No marker covers the node's search files. A running node restores this record itself.
+    if is_disk_restored && is_offline && !context.config.store.has_worker_copies() {
+        let node = OfflineNode { node_id, address: map.workers[&node_id].address.clone() };
+        caches::record_node_cache(&context.catalog, node, true).await?;
+    }
     match set_worker_state(context, &nodes, node_id, is_draining).await {
         Err(error) if error.code == ErrorCode::NotFound && (had_uploads || had_cache) => {}
         outcome => outcome?,
     }
-    if was_discarded && !is_draining {
-        // The disk exists after all, and its missed deletions were not recorded.
+    if is_disk_restored {
         tombstone::write_markers(context, &context.placement.get_map(), vec![node_id]).await?;
     }
     // The controller's periodic round covers a failure of this call.
