@@ -6,10 +6,11 @@
 
 **Cause.** Names are compared only if the row counts are equal in order.
 
-**Fix.** Open. To try: also compare them if the counts are equal after sorting.
+**Fix.** If at least half of the [keys](bug-partition-keys-not-paired.md) are on both sides, each with equal row counts, they must cover
+the same rows. Three or more groups whose row counts are equal only after sorting are refused too. Two can be swapped by coincidence.
 
-**Test.** `test_gap_beside_directories_of_unequal_sizes_is_refused` is an expected failure.
+**Tests.** `test_gap_beside_directories_of_unequal_sizes_is_refused`, `test_indexes_beside_directories_with_permuted_row_counts_are_refused`.
 
-**Cost.** None yet.
+**Cost.** Sides that are divided independently into such groups are refused, as single files already were.
 
 **Wrong guess.** We took unequal counts to mean that the sides are divided differently.

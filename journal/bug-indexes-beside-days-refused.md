@@ -6,10 +6,10 @@
 
 **Cause.** Any shared number above 1 counts as a shared year or month.
 
-**Fix.** Open. To try: ignore numbers that are attached to letters or follow `of`.
+**Fix.** Only constant numbers count, and no small one that is attached to a letter or follows `of`.
 
-**Test.** `test_indexes_beside_consecutive_days_are_joined` is an expected failure.
+**Tests.** `test_indexes_beside_consecutive_days_are_joined`, `test_count_of_shards_is_not_taken_for_a_month`.
 
-**Cost.** None yet.
+**Cost.** `dinov2_{1..4}` beside February 5, 6, 8 and 9 is joined, as `emb_{1..4}` is, although each side may lack a shard.
 
 **Wrong guess.** We assumed that a number in both names is part of a date.

@@ -15,5 +15,5 @@ agree. Directories with the row counts of the other side's shards are checked fo
 
 **Cost.** An unfinished import whose matrices are reordered needs `--restart`.
 
-**Open.** If a shard's files have no directory of their own, and each side lacks another shard of one size, the gap is missed:
-`test_gap_in_shards_of_several_files_is_refused` is expected to fail.
+A shard's files need no directory of their own, because they are [grouped by their prefixes](bug-partition-keys-not-paired.md):
+`test_gap_in_shards_of_several_files_is_refused`.

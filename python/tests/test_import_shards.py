@@ -9,6 +9,8 @@ import pytest
 
 from support.commands import Importer, create_rows
 
+NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
 
 @pytest.fixture
 def importer(cluster, client, table_name, tmp_path):
@@ -169,7 +171,6 @@ def test_first_and_last_shard_of_one_group_may_not_be_missing(importer):
     importer.assert_refused("a shard is missing")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only directories are compared")
 def test_gap_in_shards_of_several_files_is_refused(importer):
     write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
     write_parts(importer, "meta_{}_{}.parquet", ["0", "1"], [3, 3])
@@ -182,7 +183,6 @@ def test_unnumbered_first_shard_stays_first_beside_numbered_directories(importer
     assert_joined(importer, [4] * 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inner Hive names are in the keys")
 def test_shards_of_two_partition_columns_are_joined_by_name(importer):
     write_shards(importer, "emb/{}.npy", ["at_Wien", "cz_Brno", "cz_Ústí"], [3] * 3)
     keys = ["at/city=Wien", "cz/city=Brno", f"cz/city={quote('Ústí')}"]
@@ -191,15 +191,67 @@ def test_shards_of_two_partition_columns_are_joined_by_name(importer):
     assert_joined(importer, [3] * 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only equal row counts are compared")
 def test_gap_beside_directories_of_unequal_sizes_is_refused(importer):
     write_shards(importer, "emb_{}.npy", [0, 2, 3], [8, 5, 8])
     write_parts(importer, "shard={}/part-{}.parquet", ["0", "1", "2"], [8, 8, 5])
     importer.assert_refused("a shard is missing")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the 2 counts as a shared month")
 def test_indexes_beside_consecutive_days_are_joined(importer):
     write_shards(importer, "dinov2_{}.npy", range(1, 6), [2] * 5)
     write_shards(importer, "meta_2024-02-0{}.parquet", range(5, 10), [2] * 5)
     assert_joined(importer, [2] * 5)
+
+
+def test_count_of_shards_is_not_taken_for_a_month(importer):
+    write_shards(importer, "emb-0000{}-of-00003.npy", range(1, 4), [2] * 3)
+    write_shards(importer, "meta_2024-03-0{}.parquet", range(4, 7), [2] * 3)
+    assert_joined(importer, [2] * 3)
+
+
+@pytest.mark.parametrize("keys", [["Brno", "Mexico City", "Ústí"], ["C", "C#", "C++"]])
+def test_keys_with_several_files_on_both_sides_are_joined_by_name(importer, keys):
+    names = [f"{key}_part{index}" for key in keys for index in range(3)]
+    write_shards(importer, "emb/{}.npy", names, [1] * 9)
+    write_parts(importer, "meta/city={}/part-{}.parquet", keys, [3] * 3)
+    assert_joined(importer, [3] * 3)
+
+
+@pytest.mark.parametrize("null_key", ["None", "null", "nan"])
+def test_null_partition_is_joined_by_name(importer, null_key):
+    write_shards(importer, "emb/{}.npy", ["Zoo", "art", null_key], [3] * 3)
+    write_parts(importer, "meta/tag={}/part-{}.parquet", ["Zoo", "art", NULL_PARTITION], [3] * 3)
+    assert_joined(importer, [3] * 3)
+
+
+@pytest.mark.parametrize(
+    ("matrix_keys", "file_keys"),
+    [
+        (["art", "food", "unknown"], ["art", "food", NULL_PARTITION]),
+        (["2023", "2024", "0"], ["2023", "2024", NULL_PARTITION]),
+        (["30.01.2024", "31.01.2024", "01.02.2024"], ["2024-01-30", "2024-01-31", "2024-02-01"]),
+        (["Wien_at", "Brno_cz", "Praha_cz"], ["at_Wien", "cz_Brno", "cz_Praha"]),
+    ],
+)
+def test_keys_in_another_order_that_do_not_pair_are_refused(importer, matrix_keys, file_keys):
+    write_shards(importer, "emb/{}.npy", matrix_keys, [3] * 3)
+    write_parts(importer, "meta/key={}/part-{}.parquet", file_keys, [3] * 3)
+    importer.assert_refused("renamed to the same stem")
+
+
+def test_indexes_beside_directories_with_permuted_row_counts_are_refused(importer):
+    write_shards(importer, "emb_{}.npy", range(3), [2, 3, 4])
+    write_parts(importer, "city={}/part-{}.parquet", ["Brno", "Praha", "Ústí"], [2, 3, 4])
+    importer.assert_refused("another row count")
+
+
+def test_part_numbers_that_repeat_in_each_directory_are_no_keys(importer):
+    write_shards(importer, "emb_{}.npy", range(2), [2, 2])
+    write_parts(importer, "city={}/part-{}.parquet", ["Brno", "Praha"], [2, 2])
+    assert_joined(importer, [2, 2])
+
+
+def test_gap_in_the_second_word_of_a_key_is_refused(importer):
+    write_shards(importer, "emb/{}.npy", ["at_Graz", "cz_Brno", "de_Bonn"], [2] * 3)
+    write_shards(importer, "meta/{}.parquet", ["at_Wien", "cz_Brno", "de_Bonn"], [2] * 3)
+    importer.assert_refused("a shard is missing")

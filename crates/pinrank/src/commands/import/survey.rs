@@ -8,16 +8,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
-use itertools::{Itertools, iproduct, izip};
+use itertools::{Itertools, izip};
 use percent_encoding::percent_decode_str;
 use rayon::prelude::*;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
 use crate::commands::input::{
-    Format, InputFile, Inspection, PartitionColumn, PartitionSource, Split, SplitSummary,
-    ValueStatistics, check_numeric_order, check_shard_numbers, have_consecutive_numbers,
-    pair_shards_by_name, split_numbers,
+    Division, Format, InputFile, Inspection, PartitionColumn, PartitionSource, Split, SplitSummary,
+    ValueStatistics, check_numeric_order, check_shard_groups, check_shard_keys,
+    check_shard_numbers, have_consecutive_numbers, list_divisions, order_matrices_by_key,
+    split_numbers,
 };
 use crate::commands::output::{create_progress_bar, print_message};
 
@@ -96,7 +97,7 @@ impl Survey {
         }
         survey.check_file_order()?;
         if is_joined {
-            survey.sort_matrices()?;
+            survey.sort_matrices();
             survey.check_join(matrix_column)?;
         }
         Ok(survey)
@@ -211,37 +212,19 @@ impl Survey {
     }
 
     /// Gives the matrices the order of the joined files, if their names pair them.
-    fn sort_matrices(&mut self) -> Result<()> {
+    fn sort_matrices(&mut self) {
         let [matrices, files] = self.list_shards();
-        let pairs = pair_shards_by_name(&list_paths(&matrices), &list_paths(&files));
-        let Some(pairs) = pairs.filter(|pairs| !pairs.is_sorted()) else { return Ok(()) };
-        // Files of one matrix that are not adjacent form several groups, and fail too.
-        for group in pairs.chunk_by(|first, second| first.0 == second.0 || first.1 == second.1) {
-            let (matrix_indexes, file_indexes): (Vec<_>, Vec<_>) = group.iter().copied().unzip();
-            let count_rows = |shards: &[&[CountedSplit]], indexes: &[usize]| -> u64 {
-                indexes.iter().dedup().map(|&index| sum_row_counts(shards[index])).sum()
-            };
-            let vector_count = count_rows(&matrices, &matrix_indexes);
-            let row_count = count_rows(&files, &file_indexes);
-            ensure!(
-                vector_count == row_count,
-                "the shard that begins with {} has {row_count} rows, but that of {} has \
-                 {vector_count} vectors for them; add the missing files, or rename the files so \
-                 that both sides have the same order",
-                files[file_indexes[0]][0].split.file.path.display(),
-                matrices[matrix_indexes[0]][0].split.file.path.display()
-            );
-        }
+        let order = order_matrices_by_key(&divide_side(&matrices), &divide_side(&files));
+        let Some(order) = order.filter(|order| !order.is_sorted()) else { return };
         print_message("The .npy files are joined by name, because their order differs.");
         let (mut splits, mut preceding_row_count) = (Vec::new(), 0);
-        for matrix in pairs.iter().map(|pair| pair.0).dedup().map(|index| matrices[index]) {
+        for matrix in order.into_iter().map(|index| matrices[index]) {
             splits.extend(
                 matrix.iter().map(|split| CountedSplit { preceding_row_count, ..split.clone() }),
             );
             preceding_row_count += sum_row_counts(matrix);
         }
         self.matrix_splits = splits;
-        Ok(())
     }
 
     /// Returns whether the sides differ in their numbers of files, including empty ones, and neither
@@ -255,9 +238,7 @@ impl Survey {
     /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
     fn check_join(&self, matrix_column: &str) -> Result<()> {
         let [matrices, files] = self.list_shards();
-        if matrices.len() != files.len() {
-            check_shard_directories(&matrices, &files)?;
-        } else if !self.is_divided_differently() {
+        if matrices.len() == files.len() && !self.is_divided_differently() {
             let row_counts = files.iter().map(|file| sum_row_counts(file)).collect_vec();
             for (matrix, file, &row_count) in izip!(&matrices, &files, &row_counts) {
                 let vector_count = sum_row_counts(matrix);
@@ -275,6 +256,11 @@ impl Survey {
             "the input has {} rows without a column '{matrix_column}', but the .npy files have {vector_count} vectors for them",
             self.count_rows()
         );
+        let (matrix_divisions, file_divisions) = (divide_side(&matrices), divide_side(&files));
+        check_shard_keys(&matrix_divisions, &file_divisions)?;
+        if matrices.len() != files.len() {
+            check_shard_groups(&matrix_divisions, &file_divisions)?;
+        }
         Ok(())
     }
 
@@ -387,27 +373,8 @@ fn sum_row_counts(splits: &[CountedSplit]) -> u64 {
     splits.iter().map(|split| split.rows.end - split.rows.start).sum()
 }
 
-/// Applies [`check_shard_numbers`] if the directories of one or both sides are shards.
-fn check_shard_directories(matrices: &[&[CountedSplit]], files: &[&[CountedSplit]]) -> Result<()> {
-    let [matrix_divisions, file_divisions] = [matrices, files].map(|shards| {
-        let paths = list_paths(shards);
-        let row_counts = shards.iter().map(|shard| sum_row_counts(shard)).collect_vec();
-        let directories = paths.iter().map(|path| path.with_file_name(""));
-        let directories = izip!(directories, row_counts.clone()).coalesce(|first, second| {
-            if first.0 == second.0 {
-                Ok((first.0, first.1 + second.1))
-            } else {
-                Err((first, second))
-            }
-        });
-        let directories = directories.unzip();
-        [(paths, row_counts), directories]
-    });
-    let shards = iproduct!(&matrix_divisions, &file_divisions)
-        .find(|((_, left), (_, right))| left.len() > 1 && left == right);
-    shards.map_or(Ok(()), |((matrices, row_counts), (files, _))| {
-        check_shard_numbers(matrices, files, row_counts)
-    })
+fn divide_side(files: &[&[CountedSplit]]) -> Vec<Division> {
+    list_divisions(izip!(list_paths(files), files.iter().map(|file| sum_row_counts(file))))
 }
 
 /// Decodes the paths, because writers of partitions percent-encode their keys.

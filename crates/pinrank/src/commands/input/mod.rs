@@ -13,6 +13,7 @@ mod order;
 mod parquet;
 mod parquet_pages;
 mod range_index;
+mod shard_keys;
 mod shards;
 mod spark_calendar;
 mod table_formats;
@@ -41,7 +42,10 @@ use self::listing::{ListedFile, NULL_PARTITION_VALUE, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
 use self::mapping::map_file;
 pub use self::order::{check_numeric_order, split_numbers};
-pub use self::shards::{check_shard_numbers, have_consecutive_numbers, pair_shards_by_name};
+pub use self::shard_keys::{
+    Division, check_shard_groups, check_shard_keys, list_divisions, order_matrices_by_key,
+};
+pub use self::shards::{check_shard_numbers, have_consecutive_numbers};
 use self::table_formats::check_no_descriptors;
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;

@@ -1,52 +1,25 @@
-//! What the names of shards show about which matrix belongs to which file.
+//! Finds a missing shard in the names of two sides that have equally many.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use itertools::{Itertools, izip};
 use regex::{Captures, Regex};
 
+use super::listing::NULL_PARTITION_VALUE;
 use super::order::split_numbers;
 
+/// Replaces every spelling of a null key.
+pub(super) const NULL_TOKEN: &str = "null";
 /// A date, a month, and the time that follows a date. Each group is a part of one number.
 const DATE_PATTERNS: [&str; 3] = [
     r"(^|\D)((?:19|20)\d\d)(?:[-_./]|/month=)(1[0-2]|0?[1-9])(?:[-_./]|/day=)([12]\d|3[01]|0?[1-9])(\D)",
     r"(^|\D)((?:19|20)\d\d)(?:[-_./]|/month=)(1[0-2]|0[1-9])(\D)",
     r"((?:19|20)\d{6}[-_T ])([0-2]\d)[-_.:]([0-5]\d)(?:[-_.:]([0-5]\d))?(\D)",
 ];
-
-/// Returns pairs of indexes into `matrices` and `files`, in the order of `files`, if the names relate
-/// each path of the longer side to one of the other, and leave none unused.
-/// The text after a key can change its order: `news.parquet` precedes `news_archive.parquet`, but
-/// `news_emb.npy` follows `news_archive_emb.npy`.
-pub fn pair_shards_by_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<Vec<(usize, usize)>> {
-    let [matrix_keys, file_keys] = [matrices, files].map(list_text_keys);
-    if let Some(matrix_indexes) = match_keys(&file_keys, &matrix_keys) {
-        return Some(matrix_indexes.into_iter().zip(0..).collect());
-    }
-    let file_indexes = match_keys(&matrix_keys, &file_keys)?;
-    Some(file_indexes.into_iter().enumerate().sorted_by_key(|pair| pair.1).collect())
-}
-
-/// Returns the index of the longest of `prefixes` of each of `keys`, if each is used.
-fn match_keys(keys: &[String], prefixes: &[String]) -> Option<Vec<usize>> {
-    let prefix_indexes: HashMap<_, _> = prefixes.iter().map(String::as_str).zip(0..).collect();
-    // Beside only `news_archive`, `news` has an empty key. Beside `emb_2`, so has `emb`, but that is
-    // no prefix of the other side's indexes.
-    let has_index = |keys: &[String]| {
-        keys.iter()
-            .filter_map(|key| key.split('_').next())
-            .any(|token| token.parse::<u64>().is_ok())
-    };
-    let has_parts = keys.len() > prefixes.len() && !(has_index(keys) && has_index(prefixes));
-    let indexes = keys.iter().map(|key| {
-        let ends = [key.len()].into_iter().chain(key.rmatch_indices('_').map(|(end, _)| end));
-        ends.chain(has_parts.then_some(0)).find_map(|end| prefix_indexes.get(&key[..end]).copied())
-    });
-    let indexes: Vec<_> = indexes.collect::<Option<_>>()?;
-    (indexes.iter().unique().count() == prefixes.len()).then_some(indexes)
-}
+/// A number that is no month, because it ends a model's name or counts the shards.
+const UNRELATED_NUMBER_PATTERN: &str = r"(\pL|[-_.]of[-_.]0*)[1-9]\d?\D";
 
 /// Fails if a missing shard pairs a matrix with another file than the one of its own number or name.
 /// Each of `row_counts` is that of both a matrix and a file.
@@ -59,7 +32,8 @@ pub fn check_shard_numbers(
         return Ok(());
     }
     if let Some(index) = find_mismatched_shard(matrices, files, row_counts)
-        .or_else(|| find_mismatched_name(matrices, files))
+        .or_else(|| find_mismatched_name(matrices, files, list_text_keys))
+        .or_else(|| find_mismatched_name(matrices, files, list_word_keys))
     {
         bail!(
             "{} would be joined with {}, which has another number or name; a shard is missing, \
@@ -162,10 +136,18 @@ fn align_date_parts(
     let [left, right] = sides.each_ref().map(|columns| skip_constant_columns(columns).first());
     let (left, right) = (left?, right?);
     // Numbers from 1 are indexes unless the dates begin at 1 too, or share their year or month. An
-    // enclosing directory's numbers show neither.
+    // enclosing directory's numbers show neither, nor do those of `dinov2` or `1-of-5`.
     let depth = izip!(&matrices[0], &files[0]).take_while(|(left, right)| left == right).count();
-    let [left_numbers, right_numbers] = [matrices, files]
-        .map(|paths| split_numbers(&paths[0].iter().skip(depth).collect::<PathBuf>()).1);
+    let unrelated_number = Regex::new(UNRELATED_NUMBER_PATTERN).expect("the pattern is valid");
+    let [left_numbers, right_numbers] = [matrices, files].map(|paths| {
+        let [first, second] = [&paths[0], &paths[1]].map(|path| {
+            let name = path.iter().skip(depth).map(|name| name.display()).join("/") + "/";
+            split_numbers(Path::new(&*unrelated_number.replace_all(&name, "_"))).1
+        });
+        izip!(first, second)
+            .filter_map(|(first, second)| (first == second).then_some(first))
+            .collect_vec()
+    });
     let is_index = is_index_or_offset(parts)
         && left[0] != right[0]
         && !left_numbers.iter().any(|number| *number > 1 && right_numbers.contains(number));
@@ -269,11 +251,15 @@ fn list_gaps(
 
 /// Compares keys that are not decimal, such as categories or hashes, if both sides have at least
 /// half of them.
-fn find_mismatched_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usize> {
+fn find_mismatched_name(
+    matrices: &[PathBuf],
+    files: &[PathBuf],
+    list_keys: fn(&[PathBuf]) -> Vec<String>,
+) -> Option<usize> {
     if has_one_pattern(matrices) || has_one_pattern(files) {
         return None;
     }
-    let [left, right] = [matrices, files].map(list_text_keys);
+    let [left, right] = [matrices, files].map(list_keys);
     let right_keys: HashSet<_> = right.iter().collect();
     let shared_keys: HashSet<_> = left.iter().filter(|key| right_keys.contains(key)).collect();
     // Hexadecimal indexes may count from 0 on one side and from 1 on the other.
@@ -299,30 +285,58 @@ fn find_mismatched_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usize
     })
 }
 
+/// Returns the name of the partition column, if any, and the rest of each component, in lowercase.
+pub(super) fn split_path(path: &str) -> impl Iterator<Item = (String, String)> {
+    path.split_inclusive('/').map(|component| {
+        let partition = component.split_once('=').filter(|_| component.ends_with('/'));
+        let (column_name, text) = partition.unwrap_or(("", component));
+        (column_name.to_lowercase(), text.replace(NULL_PARTITION_VALUE, NULL_TOKEN).to_lowercase())
+    })
+}
+
+pub(super) fn normalize_null(token: &str) -> &str {
+    if ["none", "nan", "nat"].contains(&token) { NULL_TOKEN } else { token }
+}
+
+/// Removes the leading and trailing tokens that all `lists` have.
+pub(super) fn strip_common_ends(lists: &mut [&mut Vec<String>]) {
+    while let Ok(Some(_)) = lists.iter().map(|tokens| tokens.first()).all_equal_value() {
+        lists.iter_mut().for_each(|tokens| _ = tokens.remove(0));
+    }
+    while let Ok(Some(_)) = lists.iter().map(|tokens| tokens.last()).all_equal_value() {
+        lists.iter_mut().for_each(|tokens| _ = tokens.pop());
+    }
+}
+
 /// Returns the alphanumeric tokens of each path, without the leading and trailing ones that all have.
-fn list_distinct_tokens(paths: &[PathBuf]) -> Vec<VecDeque<String>> {
-    let names = paths.iter().map(|path| path.to_string_lossy().to_lowercase()).collect_vec();
+fn list_distinct_tokens(paths: &[PathBuf]) -> Vec<Vec<String>> {
     let is_separator = |character: char| !character.is_alphanumeric();
-    let mut keys: Vec<VecDeque<_>> = names
-        .iter()
-        .map(|name| name.split(is_separator).filter(|token| !token.is_empty()).collect())
-        .collect();
-    while let Ok(Some(_)) = keys.iter().map(VecDeque::front).all_equal_value() {
-        keys.iter_mut().for_each(|tokens| _ = tokens.pop_front());
-    }
-    while let Ok(Some(_)) = keys.iter().map(VecDeque::back).all_equal_value() {
-        keys.iter_mut().for_each(|tokens| _ = tokens.pop_back());
-    }
-    keys.into_iter().map(|tokens| tokens.into_iter().map_into().collect()).collect()
+    let keys = paths.iter().map(|path| {
+        let name = split_path(&path.to_string_lossy()).map(|(_, text)| text).join("/");
+        let tokens = name.split(is_separator).filter(|token| !token.is_empty());
+        tokens.map(normalize_null).map_into().collect_vec()
+    });
+    let mut keys = keys.collect_vec();
+    strip_common_ends(&mut keys.iter_mut().collect_vec());
+    keys
 }
 
 /// Joins the distinct tokens of each path, or takes only the first if that is unique.
 fn list_text_keys(paths: &[PathBuf]) -> Vec<String> {
     let mut keys = list_distinct_tokens(paths);
-    if keys.iter().map(VecDeque::front).all_unique() {
+    if keys.iter().map(|tokens| tokens.first()).all_unique() {
         keys.iter_mut().for_each(|tokens| tokens.truncate(1));
     }
     keys.iter().map(|tokens| tokens.iter().join("_")).collect()
+}
+
+/// Joins the distinct tokens of each path that precede the first with a digit.
+fn list_word_keys(paths: &[PathBuf]) -> Vec<String> {
+    let is_word = |token: &&String| token.chars().all(char::is_alphabetic);
+    list_distinct_tokens(paths)
+        .iter()
+        .map(|tokens| tokens.iter().take_while(is_word).join("_"))
+        .collect()
 }
 
 /// Returns whether `paths` differ only in their numbers.
