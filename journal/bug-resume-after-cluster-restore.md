@@ -24,7 +24,12 @@ or if the newest one's version has none of its rows; the latest version is read 
 retained version, although other writes reuse its number: `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_are_retained`.
 If all rows of that chunk are barred, the resume can need `--restart`.
 
-**Open.** If other writes have stored such a chunk's IDs, its loss is missed. Once the version has expired, the table and the progress
-file equal those after a later overwrite, so no fix is possible. Refusing every such resume would force `--restart`, which undoes later
-deletes. `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused` is expected to fail.
-So is its case with a retained version. That one could be decided by comparing the chunk's values with those of the version, which is not implemented.
+Other writes may have stored that chunk's IDs, so its values are compared too. In its own version no row may differ. In the latest, one
+must be equal: `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused`. Chunks of 0.1.0, which have no version, were
+not checked at all: `test_lost_chunks_without_recorded_versions_are_not_skipped`. This costs one read of a chunk, and a `--restart` if
+all its rows were updated or deleted and its version is unavailable.
+
+**Open.** If that version is unavailable and the table has one of the chunk's rows with equal values, the loss is missed. The table and the
+progress file then equal those after later updates and deletes of the other rows, so no fix is possible. Refusing every such resume would force
+`--restart`, which undoes later deletes. `test_lost_chunks_of_format_1_are_not_skipped_if_an_equal_row_was_written` is expected to fail.
+A retained version that has only equal rows, but not all, is accepted too, because the others may have been barred.

@@ -11,5 +11,9 @@ It exited with 0, and the first rows kept the other root's files.
 
 **Cost.** A root that has moved must be moved back, or needs `--restart`.
 
-**Open.** The chunks of an earlier release record no options. Comparing a stored blob with its file is no safe substitute: they also differ
-after an update of the row or of the file, and a false refusal forces `--restart`, which undoes later deletes and updates.
+**Earlier releases.** Their chunks record no options, so the newest one is read again and [compared with the table](bug-resume-after-cluster-restore.md):
+`test_chunks_of_format_1_are_not_resumed_with_another_blob_root`. We first rejected that, because a row also differs after an update. But the
+chunk's own version has no later update, and in the latest one equal row suffices: `test_chunk_of_format_1_is_resumed_after_writes_to_some_of_its_rows`.
+A file of that chunk that has changed must be put back.
+
+**Open.** If one of that chunk's files is unreadable, its blobs are not compared, because the files of committed rows may be removed.

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from support.cluster import BINARY_PATH, Cluster, wait_until
@@ -50,6 +51,11 @@ def convert_to_format_1(events):
             del chunk["content_hash"], chunk["value_options"]
             chunk["request_id"] = chunk["request_id"].replace("pinrank-import/", "import-")
         yield event
+
+
+def remove_versions(events):
+    """Release 0.1.0 did not record the versions of chunks."""
+    return [{key: value for key, value in event.items() if key != "version"} for event in events]
 
 
 def assert_restart_is_needed(importer, expected_message):
@@ -138,9 +144,6 @@ def test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expir
         assert table.count_rows(where="image IS NOT NULL") == len(IDS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an earlier release left no evidence"
-)
 @pytest.mark.parametrize("is_expired", [False, True])
 def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused(
     tmp_path, is_expired
@@ -155,6 +158,74 @@ def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused(
         status = subprocess.call(command, env=importer.environment, cwd=importer.directory)
         if status == 0 and table.count_rows(where="image IS NOT NULL") < len(IDS):
             pytest.fail("the import skipped lost rows")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the other rows look like later deletes"
+)
+def test_lost_chunks_of_format_1_are_not_skipped_if_an_equal_row_was_written(tmp_path):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        rewrite_progress(tmp_path, convert_to_format_1)
+        for _ in range(20):
+            table.upsert(create_rows(IDS, image=[b"image"] * len(IDS)).slice(1))
+        rewrite_progress(tmp_path, remove_versions)
+        command = [BINARY_PATH, "import", table.name, *ARGUMENTS]
+        status = subprocess.call(command, env=importer.environment, cwd=importer.directory)
+        if status == 0 and table.count_rows() < len(IDS):
+            pytest.fail("the import skipped a lost row")
+
+
+def test_lost_chunks_without_recorded_versions_are_not_skipped(tmp_path):
+    with restore_cluster_during_import(tmp_path) as (importer, _):
+        rewrite_progress(tmp_path, convert_to_format_1)
+        rewrite_progress(tmp_path, remove_versions)
+        assert_restart_is_needed(importer, "restore of the cluster")
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_chunks_of_format_1_are_not_resumed_with_another_blob_root(importer, tmp_path, is_expired):
+    interrupt_import(importer, "--jobs=1").delete([0])
+    rewrite_progress(tmp_path, convert_to_format_1)
+    if is_expired:
+        expire_versions(importer)
+    for row_id in IDS:
+        importer.write_text(f"originals/{row_id}", "original")
+    command = ["import", importer.table_name, *ARGUMENTS[:2], "--blob-root=originals"]
+    assert "--blob-root" in importer.run_command(*command, expected_status=1)
+    assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[1:]
+
+
+@pytest.mark.parametrize("change", ["none", "expired versions", "no versions", "removed file"])
+def test_chunk_of_format_1_is_resumed_after_writes_to_some_of_its_rows(importer, tmp_path, change):
+    values = {
+        "ratio": pa.array([float("nan"), None, -0.0]),
+        "tags": pa.array([["a", None], [], None]),
+        "size": pa.array([{"width": 1}, None, {"width": None}]),
+        "labels": pa.array([[("a", 1)], None, []], pa.map_(pa.string(), pa.int8())),
+        "agency": pa.array(["ap", None, "ap"]).dictionary_encode(),
+        "created": pa.array([1, None, 3], pa.timestamp("us", "UTC")),
+    }
+    columns = {name: pa.concat_arrays([array] * 2) for name, array in values.items()}
+    rows = create_rows(IDS, path=list(map(str, IDS)), **columns)
+    importer.write_parquet("rows/0.parquet", rows.slice(0, 5))
+    importer.write_parquet("rows/1.parquet", rows.slice(5))
+    for row_id in IDS[:-1]:
+        importer.write_text(f"images/{row_id}", f"image {row_id}")
+    command = ["import", importer.table_name, "rows", *ARGUMENTS[1:3], "--jobs=1"]
+    assert "committed 5 rows" in importer.run_command(*command, expected_status=1)
+    importer.write_text("images/5", "image")
+    rewrite_progress(tmp_path, convert_to_format_1)
+    table = importer.client.open_table(importer.table_name)
+    table.take_down([0])
+    importer.run_command("update", table.name, "--ids=1,2", "--set=ratio=2")
+    if change == "expired versions":
+        expire_versions(importer)
+    elif change == "no versions":
+        rewrite_progress(tmp_path, remove_versions)
+    elif change == "removed file":
+        (importer.directory / "images/0").unlink()
+    assert importer.import_rows(*command[2:])["id"].to_pylist() == IDS[1:]
+    assert table.count_rows(where="ratio = 2") == 2
 
 
 def test_chunks_whose_versions_have_expired_are_skipped(importer):

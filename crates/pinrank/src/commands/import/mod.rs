@@ -16,6 +16,7 @@ mod survey;
 mod takedowns;
 mod target;
 mod upload;
+mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,12 +27,12 @@ use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use parking_lot::Mutex;
 use pinrank_client::Table;
-use pinrank_core::api::{Acknowledgment, ListVersions};
+use pinrank_core::api::Acknowledgment;
 use serde_json::json;
 use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
-use self::chunks::{ChunkReader, RowConverter};
+use self::chunks::RowConverter;
 pub use self::merge::MergeCommand;
 use self::progress::ProgressFile;
 use self::request_records::{check_committed_chunks, release_records};
@@ -40,6 +41,7 @@ use self::survey::Survey;
 use self::takedowns::{read_takedowns, restore_takedowns};
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
+use self::verification::verify_chunk;
 use super::connection::CommonOptions;
 use super::input::{PartitionSource, TextOptions, open_splits};
 use super::output::{OutputClosed, create_progress_bar, print_message, print_result};
@@ -178,21 +180,8 @@ impl ImportCommand {
             ));
         }
         let skipped_row_count = progress.count_committed_rows(&files)?;
-        // A restore of the cluster loses the newest chunk first. Its rows are the remaining evidence.
-        if let Some((file, rows, version)) = progress.find_unverified_chunk(&files) {
-            let reader = ChunkReader::new(survey.find_split(&file, rows.start)?.clone());
-            let chunk = block_in_place(|| reader.read_range(&converter.create_dry_run(), rows))?;
-            let list_versions = ListVersions { table: self.table.clone() };
-            let versions = client.call_action(&list_versions).await?.versions;
-            let version = versions.iter().any(|info| info.version == version).then_some(version);
-            ensure!(
-                chunk.overlaps_table(&table, &description.id_column, version).await?,
-                "{}: rows {} to {} were committed, but the table has none of them: they were deleted, \
-                 or lost in a restore of the cluster; --restart writes all rows again",
-                file.path.display(),
-                chunk.rows.start,
-                chunk.rows.end - 1
-            );
+        if let Some(chunk) = progress.find_unverified_chunk(&files) {
+            verify_chunk(&client, &description, &survey, &converter, chunk).await?;
         }
         let row_count = survey.count_rows() - skipped_row_count;
 

@@ -44,7 +44,7 @@ pub(super) struct ChunkRecord {
     pub is_committed: bool,
     /// The version that committed the chunk. Release 0.1.0 did not record it.
     #[serde(skip)]
-    version: Option<u64>,
+    pub version: Option<u64>,
 }
 
 impl ChunkRecord {
@@ -268,16 +268,15 @@ impl ProgressFile {
         Ok(())
     }
 
-    /// Returns the rows and the version of the newest committed chunk of `files`, unless it has a
-    /// durable record.
-    pub fn find_unverified_chunk(
+    /// Returns the newest committed chunk of `files`, unless it has a durable record.
+    pub fn find_unverified_chunk<'a>(
         &self,
-        files: &[Arc<InputFile>],
-    ) -> Option<(Arc<InputFile>, Range<u64>, u64)> {
-        let (file, chunk) =
-            self.list_committed_chunks(files).into_iter().max_by_key(|(_, chunk)| chunk.version)?;
-        let version = chunk.version.filter(|_| !chunk.has_durable_record())?;
-        Some((file.clone(), chunk.rows, version))
+        files: &'a [Arc<InputFile>],
+    ) -> Option<(&'a Arc<InputFile>, ChunkRecord)> {
+        let chunks = self.list_committed_chunks(files).into_iter();
+        chunks
+            .max_by_key(|(_, chunk)| (chunk.version, chunk.start_seconds, chunk.rows.start))
+            .filter(|(_, chunk)| !chunk.has_durable_record())
     }
 
     /// Fails if chunks of one of `files` seem to be recorded under another path. They cannot be
