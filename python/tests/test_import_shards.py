@@ -147,7 +147,7 @@ def test_shards_of_several_files_are_joined_by_name(importer, keys, templates):
 def test_reordered_shards_of_several_files_must_have_equal_row_counts(importer):
     write_shards(importer, "{}_emb.npy", ["news", "news_archive"], [3, 4])
     write_parts(importer, "{}/part-{}.parquet", ["news", "news_archive"], [4, 3])
-    importer.assert_refused("has 3 vectors")
+    importer.assert_refused("has 3 rows, but that of ./news_archive_emb.npy has 4 vectors")
 
 
 def test_gap_in_directories_of_several_files_is_refused(importer):
