@@ -42,3 +42,14 @@ A third had 0 to 30% steal, the most in the second run of b38a631:
 | Largest node, MiB | 927, 960, 750 | 899, 1,020, 929 |
 | Takedown p50, ms | 10, 11, 11 | 21, 32, 19 |
 | Slowest of 28 to 51 takedowns, ms | 50, 65, 268 | 36, 290, 31 |
+
+The released code had 3 to 13% steal, and feafbf5 2 to 4%:
+
+| | feafbf5 | b701290 |
+| --- | --- | --- |
+| Batch, s | 4.21, 2.63, 2.65 | 3.20, 2.76, 3.18 |
+| First row, ms | 110, 48, 51 | 50, 51, 53 |
+| Server CPU for a batch, core-s | 32.7, 26.2, 23.6 | 29.7, 25.7, 30.4 |
+| Largest node, MiB | 852, 696, 643 | 988, 895, 1,004 |
+| Takedown p50, ms | 10, 9, 10 | 21, 19, 18 |
+| Slowest of 27 to 43 takedowns, ms | 696, 15, 268 | 68, 45, 32 |
