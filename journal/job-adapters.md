@@ -35,6 +35,21 @@ replaces its `execution_options`, and a delayed first partition arrived last.
 | Document a `DataConfig` | The order is silently wrong for whoever omits it |
 | A subclass of the dataset's context that keeps the flag when the options are replaced | Chosen. Tested with default and explicit options. It depends on Train assigning that attribute, which the test would detect |
 
+## Only the loader is public
+
+0.2.0 exported a dataset and a guarded subclass of `DataLoader`. Nothing stopped a user from passing the dataset to a plain
+`DataLoader`, as every PyTorch tutorial does, and that one ends normally after a dead worker or Ctrl-C. The test for it was an
+expected failure.
+
+| Option | Result |
+| --- | --- |
+| Keep the dataset, and document the hazard | What 0.2.0 did. The default way to use a dataset stayed wrong |
+| A private dataset in a subclass of `DataLoader` | Rejected by reasoning. `loader.dataset` stays public, and a framework that rebuilds a `DataLoader` from its attributes drops the guard |
+| A private dataset in a plain iterable that owns a `DataLoader` | Chosen. Programs change one line |
+
+The loader also refuses `batch_size`, `drop_last` and `in_order`. With several workers, a batch holds every n-th partition, so the
+items were not in rank order, and the other two drop or reorder them.
+
 ## The lease
 
 The dataset holds the `Snapshot`, whose native task renews the lease, and unpickling one attaches to the

@@ -1,4 +1,4 @@
-"""The partitions of a result as a PyTorch dataset. Needs `pip install "pinrank[torch]"`."""
+"""The partitions of a result for PyTorch. Needs `pip install "pinrank[torch]"`."""
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -7,20 +7,24 @@ import pyarrow as pa
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from ._iteration import guard_iteration
+from .errors import InvalidArgumentError
 from .snapshot import Partition, Snapshot
 
-__all__ = ["PartitionDataset", "PartitionLoader"]
+__all__ = ["PartitionLoader"]
+
+# The options of `DataLoader` that would regroup, reorder or drop items.
+_REFUSED_OPTIONS = frozenset({"batch_size", "drop_last", "in_order"})
 
 
-class PartitionDataset(IterableDataset[Any]):
-    """Yields one item for each partition: its `pyarrow.Table`, or `transform` of that table.
+class PartitionLoader:
+    """Yields one item for each partition, in rank order: its table, or `transform` of that table.
 
-    A `DataLoader` with `batch_size=None` returns the items in rank order for any `num_workers`: it
-    takes one item from each worker in turn, and the partitions are assigned in the same rotation.
-    An item is never partial, so a job that has consumed `n` items resumes with `partitions[n:]`.
-    After an exception from a read or from `transform`, the iteration keeps raising and never ends.
+    `options`, such as `num_workers` and `pin_memory`, go to a `torch.utils.data.DataLoader`, whose
+    workers read and transform the partitions. An item is never partial, so a job that has consumed
+    `n` items resumes with `partitions[n:]`. After any exception, the iterator keeps raising and
+    never ends.
 
-    The dataset and each copy of it keep the lease of `snapshot` alive, until that is released. A
+    The loader and each copy of it keep the lease of `snapshot` alive, until that is released. A
     copy that a forked child inherits does so from its first iteration on.
     """
 
@@ -29,32 +33,39 @@ class PartitionDataset(IterableDataset[Any]):
         snapshot: Snapshot,
         partitions: Sequence[Partition],
         transform: Callable[[pa.Table], Any] | None = None,
+        **options: Any,
     ) -> None:
-        self._snapshot = snapshot
-        self._partitions = list(partitions)
-        self._transform = transform
+        if refused_names := _REFUSED_OPTIONS.intersection(options):
+            raise InvalidArgumentError(
+                f"PartitionLoader has no option {min(refused_names)!r}: it yields each partition "
+                "as one item, in order. Choose the size of the items with the plan's `partitions`"
+            )
+        self._dataset = _PartitionDataset(snapshot, list(partitions), transform)
+        self._loader = DataLoader(self._dataset, batch_size=None, **options)
 
     def __len__(self) -> int:
-        return len(self._partitions)
+        return len(self._dataset.partitions)
 
     def __iter__(self) -> Iterator[Any]:
-        self._snapshot._attach_lease()
-        # A retry of the failed partition would shift this worker's items in the rotation.
-        return guard_iteration(self._generate_items())
+        self._dataset.snapshot._attach_lease()
+        # After a dead worker or an interrupt, PyTorch's iterator skips the lost items and ends.
+        return guard_iteration(iter(self._loader))
 
-    def _generate_items(self) -> Iterator[Any]:
+
+class _PartitionDataset(IterableDataset[Any]):
+    """Assigns the partitions in the rotation in which a `DataLoader` takes its workers' items."""
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        partitions: list[Partition],
+        transform: Callable[[pa.Table], Any] | None,
+    ) -> None:
+        self.snapshot, self.partitions, self.transform = snapshot, partitions, transform
+
+    def __iter__(self) -> Iterator[Any]:
         worker = get_worker_info()
         start, step = (worker.id, worker.num_workers) if worker else (0, 1)
-        for partition in self._partitions[start::step]:
-            rows = partition.read(self._snapshot._client).to_arrow()
-            yield self._transform(rows) if self._transform else rows
-
-
-class PartitionLoader(DataLoader[Any]):
-    """A `DataLoader` whose iterator keeps raising after any exception, and never ends then.
-
-    That of `DataLoader` skips the items of a dead worker or a failed `collate_fn`, and ends.
-    """
-
-    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        return guard_iteration(super().__iter__())
+        for partition in self.partitions[start::step]:
+            rows = partition.read(self.snapshot._client).to_arrow()
+            yield self.transform(rows) if self.transform else rows

@@ -1,4 +1,4 @@
-"""`PartitionDataset` under a real `DataLoader`."""
+"""`PartitionLoader`, with real worker processes."""
 
 import datetime
 import multiprocessing
@@ -12,9 +12,8 @@ import pinrank
 from support.data import QUERIES
 
 torch = pytest.importorskip("torch")
-DataLoader = torch.utils.data.DataLoader
 
-from pinrank.torch import PartitionDataset, PartitionLoader  # noqa: E402
+from pinrank.torch import PartitionLoader  # noqa: E402
 
 
 def delay_first_query(rows):
@@ -28,9 +27,10 @@ def test_items_arrive_in_rank_order_from_one_snapshot(table, worker_count, conte
     with table.pin() as snapshot:
         partitions = snapshot.plan_search(QUERIES * 2, 20, columns=["*"], partitions=7)
         table.delete(where="agency_id < 5")
-        loader = DataLoader(
-            PartitionDataset(snapshot, partitions, delay_first_query),
-            batch_size=None,
+        loader = PartitionLoader(
+            snapshot,
+            partitions,
+            delay_first_query,
             num_workers=worker_count,
             multiprocessing_context=context,
         )
@@ -46,7 +46,7 @@ def train_on_rank(rank, snapshot, partitions, directory):
     )
     model, ids = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1)), []
     with model.join():
-        for rows in DataLoader(PartitionDataset(snapshot, partitions[rank::2]), batch_size=None):
+        for rows in PartitionLoader(snapshot, partitions[rank::2]):
             model(torch.ones(rows.num_rows, 1)).sum().backward()
             ids += rows["id"].to_pylist()
     torch.save(ids, directory / f"{rank}.pt")
@@ -66,16 +66,20 @@ def test_distributed_training_finishes_with_unequal_partition_counts(table, tmp_
 
 def test_a_released_snapshot_is_an_error(table):
     with table.pin() as snapshot:
-        dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4))
+        loader = PartitionLoader(snapshot, snapshot.plan_scan(partitions=4), num_workers=2)
     with pytest.raises(pinrank.LeaseLostError):
-        list(DataLoader(dataset, batch_size=None, num_workers=2))
+        list(loader)
+
+
+@pytest.mark.parametrize("options", [{"batch_size": 2}, {"drop_last": True}, {"in_order": False}])
+def test_an_option_that_regroups_items_is_refused(table, options):
+    with table.pin() as snapshot, pytest.raises(pinrank.InvalidArgumentError, match=min(options)):
+        PartitionLoader(snapshot, snapshot.plan_scan(partitions=4), **options)
 
 
 @pytest.mark.parametrize("error_class", [ValueError, StopIteration])
-@pytest.mark.parametrize(("worker_count", "batch_size"), [(0, None), (2, None), (0, 2)])
-def test_a_loader_keeps_raising_after_a_transform_error(
-    table, worker_count, batch_size, error_class
-):
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_a_loader_keeps_raising_after_a_transform_error(table, worker_count, error_class):
     def reject_second_partition(rows):
         if rows["id"][0].as_py() == 25:
             raise error_class("cannot decode")
@@ -83,8 +87,9 @@ def test_a_loader_keeps_raising_after_a_transform_error(
 
     with table.pin() as snapshot:
         partitions = snapshot.plan_scan(partitions=4)
-        dataset = PartitionDataset(snapshot, partitions, reject_second_partition)
-        iterator = iter(DataLoader(dataset, batch_size=batch_size, num_workers=worker_count))
+        iterator = iter(
+            PartitionLoader(snapshot, partitions, reject_second_partition, num_workers=worker_count)
+        )
         with pytest.raises((ValueError, RuntimeError), match=r"cannot decode|StopIteration"):
             list(iterator)
         for _ in range(2 * len(partitions)):
@@ -105,27 +110,15 @@ def raise_at_second_partition(rows):
     return rows.num_rows
 
 
-SKIPS_LOST_ITEMS = pytest.mark.xfail(
-    strict=True,
-    raises=StopIteration,
-    reason="PyTorch's own iterator skips the lost items, and runs no code of the dataset",
-)
-
-
-@pytest.mark.parametrize(
-    "loader_class", [PartitionLoader, pytest.param(DataLoader, marks=SKIPS_LOST_ITEMS)]
-)
 @pytest.mark.parametrize(
     ("worker_count", "collate_rows"),
     [(2, exit_at_second_partition), (0, raise_at_second_partition)],
 )
-def test_a_loader_keeps_raising_after_its_own_error(
-    table, loader_class, worker_count, collate_rows
-):
+def test_a_loader_keeps_raising_after_its_own_error(table, worker_count, collate_rows):
     with table.pin() as snapshot:
-        dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4))
+        partitions = snapshot.plan_scan(partitions=4)
         iterator = iter(
-            loader_class(dataset, None, num_workers=worker_count, collate_fn=collate_rows)
+            PartitionLoader(snapshot, partitions, num_workers=worker_count, collate_fn=collate_rows)
         )
         with pytest.raises(RuntimeError, match=r"exited unexpectedly|cannot collate"):
             list(iterator)
@@ -133,19 +126,19 @@ def test_a_loader_keeps_raising_after_its_own_error(
             [next(iterator) for _ in range(4)]
 
 
-def test_a_forked_dataset_keeps_the_lease(table):
+def test_a_forked_loader_keeps_the_lease(table):
     def read_slowly():
-        items = iter(datasets[0])
+        items = iter(loaders[0])
         has_started.set()
         # The TTL, and the longest delay of an expiry.
         time.sleep(3 + 4)
         assert sum(map(len, items)) == 100
 
     context, snapshot = multiprocessing.get_context("fork"), table.pin(ttl_seconds=3)
-    datasets = [PartitionDataset(snapshot, snapshot.plan_scan(partitions=2))]
+    loaders = [PartitionLoader(snapshot, snapshot.plan_scan(partitions=2))]
     has_started, child = context.Event(), context.Process(target=read_slowly)
     child.start()
     has_started.wait()
-    del snapshot, datasets[0]
+    del snapshot, loaders[0]
     child.join()
     assert child.exitcode == 0
