@@ -1,10 +1,10 @@
 """Reads a pyarrow dataset, and refuses files that its scanner would silently alter.
 
 A dataset has its first file's schema by default. pyarrow fills a column that a file lacks with
-nulls, drops one that the schema lacks, and casts the others to the schema's types.
+nulls, drops one that the schema lacks, and casts the others to the schema's types. A scanner does
+not expose its expressions, so the values that it computes are stored as pyarrow returns them.
 """
 
-import contextlib
 import io
 import json
 import re
@@ -76,12 +76,11 @@ def _scan_fragments(
     is_selection = set(projected_names) <= set(dataset_types)
     input_names = set(projected_names if is_selection else dataset_types)
     explicit_names, checked_file = None, None
-    rounded_values: dict[str, set[float]] = {}
     for batch, fragment in scanner.scan_batches():
-        if _is_json(fragment) and fragment.filesystem is None and fragment.buffer is None:
+        if _needs_second_read(fragment) and fragment.filesystem is None and fragment.buffer is None:
             raise InvalidArgumentError(
-                "a JSON fragment of data is a file object, which pyarrow reads only once, so its "
-                "keys cannot be checked. Pass a path or a pyarrow.Buffer to make_fragment"
+                "a fragment of data is a file object, which only the scanner may read, so its "
+                "values cannot be checked. Pass a path or a pyarrow.Buffer to make_fragment"
             )
         file_types = _get_column_types(fragment.physical_schema)
         partition_keys = ds.get_partition_keys(fragment.partition_expression)
@@ -95,19 +94,13 @@ def _scan_fragments(
                 fragment, batch, name, dataset_types[name], fill_omitted, is_explicit
             ):
                 raise _create_type_error(fragment, name, dataset_types[name])
-        if _is_text(fragment) and checked_file != (fragment.path, fragment.buffer):
-            reads_all_columns = projected_names == schema.names and explicit_names <= input_names
+        if _needs_second_read(fragment) and checked_file != (fragment.path, fragment.buffer):
+            checked_file = (fragment.path, fragment.buffer)
             if _is_json(fragment):
-                _check_json_keys(fragment, schema, input_names, explicit_names, reads_all_columns)
-            if source is scanner:
-                rounded_values = _read_rounded_values(fragment, scanner, explicit_names)
-            checked_file = (fragment.path, fragment.buffer)
-        if _is_parquet(fragment) and checked_file != (fragment.path, fragment.buffer):
-            _check_int96_range(fragment, input_names)
-            checked_file = (fragment.path, fragment.buffer)
-        for name, values in rounded_values.items():
-            if _is_text(fragment) and _may_derive_from(batch, values, schema):
-                raise _create_type_error(fragment, name, dataset_types[name])
+                reads_all = projected_names == schema.names and explicit_names <= input_names
+                _check_json_keys(fragment, schema, input_names, explicit_names, reads_all)
+            else:
+                _check_int96_range(fragment, input_names)
         omitted_names = (
             set() if fill_omitted else set(dataset_types) - {*file_types, *partition_keys}
         )
@@ -127,17 +120,23 @@ def _is_text(fragment: Any) -> bool:
     return isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
 
 
-def _is_parquet(fragment: Any) -> bool:
-    return isinstance(getattr(fragment, "format", None), ds.ParquetFileFormat)
+def _needs_second_read(fragment: Any) -> bool:
+    """Return whether a file is JSON, or Parquet with INT96 timestamps that may overflow."""
+    if not isinstance(getattr(fragment, "format", None), ds.ParquetFileFormat):
+        return _is_json(fragment)
+    return bool(_list_nanosecond_columns(fragment)) and any(
+        column.physical_type == "INT96" for column in fragment.metadata.schema
+    )
+
+
+def _list_nanosecond_columns(fragment: Any) -> set[str]:
+    return {field.name for field in fragment.physical_schema if "timestamp[ns" in str(field.type)}
 
 
 def _check_int96_range(fragment: Any, input_names: set[str]) -> None:
     """Refuse an INT96 timestamp that overflows in nanoseconds: pyarrow reads 9999-12-31 as 1816."""
     file_types = _get_column_types(fragment.physical_schema)
-    names = [name for name in input_names if "timestamp[ns" in str(file_types.get(name))]
-    # A file object cannot be opened again.
-    if not names or (fragment.filesystem is None and fragment.buffer is None):
-        return
+    names = input_names & _list_nanosecond_columns(fragment)
     file_format = ds.ParquetFileFormat(
         ds.ParquetReadOptions(coerce_int96_timestamp_unit="ms"),
         fragment.format.default_fragment_scan_options,
@@ -276,7 +275,8 @@ def _is_read_exactly(
         # A scanner does not expose the new name of a renamed column.
         columns = [batch[name]] if name in batch.schema.names else batch.columns
         if any(
-            column.type == target and _find_rounded_values(column, source) for column in columns
+            column.type == target and _may_have_rounded_integers(column, source)
+            for column in columns
         ):
             return False
     is_complete = fill_omitted or not _lacks_struct_field(source, target, is_text)
@@ -301,68 +301,12 @@ def _iterate_leaves(values: pa.Array, source: pa.DataType) -> Iterator[pa.Array]
         yield values
 
 
-def _list_converted_leaves(values: pa.Array, source: pa.DataType) -> list[pa.Array]:
-    return [leaf for leaf in _iterate_leaves(values, source) if pa.types.is_floating(leaf.type)]
-
-
-def _find_large_numbers(values: pa.Array) -> set[float]:
-    """Return the numbers in `values` whose magnitude is 2^53 or more."""
-    if not (pa.types.is_floating(values.type) or pa.types.is_integer(values.type)):
-        return set()
-    magnitudes = pc.abs(values.cast(pa.float64(), safe=False))
-    return set(values.filter(pc.greater_equal(magnitudes, 2.0**53)).to_pylist())
-
-
-def _find_rounded_values(values: pa.Array, source: pa.DataType) -> set[float]:
-    """Return the floats in `values` that may be rounded integers of a file of type `source`."""
-    return set().union(*map(_find_large_numbers, _list_converted_leaves(values, source)))
-
-
-def _read_rounded_values(
-    fragment: Any, scanner: ds.Scanner, explicit_names: set[str]
-) -> dict[str, set[float]]:
-    """Apply `_find_rounded_values` to a text file's columns, which a scanner may not return."""
-    schema, file_types = scanner.dataset_schema, _get_column_types(fragment.physical_schema)
-    names = [
-        field.name
-        for field in schema
-        if field.name in file_types
-        and field.name not in explicit_names
-        and _list_converted_leaves(pa.nulls(0, field.type), file_types[field.name])
-    ]
-    rounded_values: dict[str, set[float]] = {}
-    # A second read of a file object would move the scanner's position.
-    if not names or (fragment.filesystem is None and fragment.buffer is None):
-        return rounded_values
-    # The file may need the scanner's own parse options, which it does not expose.
-    with contextlib.suppress(pa.ArrowInvalid):
-        for batch in fragment.to_batches(schema=schema, columns=names):
-            for name in names:
-                if values := _find_rounded_values(batch[name], file_types[name]):
-                    rounded_values.setdefault(name, set()).update(values)
-        if rounded_values and _may_be_selection(scanner.projected_schema, schema):
-            # A selected column may have the same numbers by itself, as IDs and parent IDs do.
-            for batch in fragment.to_batches(schema=schema, columns=scanner.projected_schema.names):
-                for name, values in rounded_values.items():
-                    other_names = [other for other in batch.schema.names if other != name]
-                    values -= _collect_large_numbers(batch.select(other_names))
-    return rounded_values
-
-
-def _may_be_selection(projected_schema: pa.Schema, schema: pa.Schema) -> bool:
-    return _get_column_types(projected_schema).items() <= _get_column_types(schema).items()
-
-
-def _collect_large_numbers(batch: pa.RecordBatch) -> set[float]:
-    leaves = (leaf for column in batch.columns for leaf in _iterate_leaves(column, pa.null()))
-    return set().union(*map(_find_large_numbers, leaves))
-
-
-def _may_derive_from(batch: pa.RecordBatch, values: set[float], schema: pa.Schema) -> bool:
-    """Return whether a scanner may have computed a column of `batch` from the large `values`."""
-    # A column that takes the name and the type of another looks like a selection.
-    return not (
-        _may_be_selection(batch.schema, schema) and values.isdisjoint(_collect_large_numbers(batch))
+def _may_have_rounded_integers(values: pa.Array, source: pa.DataType) -> bool:
+    """Return whether `values` has a float from 2^53 on where type `source` may have integers."""
+    return any(
+        pc.any(pc.greater_equal(pc.abs(leaf.cast(pa.float64())), 2.0**53)).as_py()
+        for leaf in _iterate_leaves(values, source)
+        if pa.types.is_floating(leaf.type)
     )
 
 

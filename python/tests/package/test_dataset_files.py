@@ -53,21 +53,21 @@ def test_int96_timestamp_does_not_overflow(tmp_path, store_rows, store_schema, i
     assert store_rows(dataset)["value"].to_pylist() == values
 
     pq.write_table(rows[:2], path, **options)
-    with path.open("rb") as file:
-        for source in (file, pa.py_buffer(path.read_bytes())):
-            fragment = ds.ParquetFileFormat().make_fragment(source)
-            reader = open_dataset(ds.Scanner.from_fragment(fragment), False)
-            assert reader.read_all()["value"].to_pylist() == values[:2]
+    fragment = ds.ParquetFileFormat().make_fragment(pa.py_buffer(path.read_bytes()))
+    reader = open_dataset(ds.Scanner.from_fragment(fragment), False)
+    assert reader.read_all()["value"].to_pylist() == values[:2]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not opened again")
-def test_int96_overflow_in_a_file_object_is_refused(tmp_path):
-    rows, path = pa.table({"value": [datetime.datetime(9999, 12, 31)]}), tmp_path / "spark.parquet"
-    pq.write_table(rows, path, use_deprecated_int96_timestamps=True)
-    with path.open("rb") as file:
-        scanner = ds.Scanner.from_fragment(ds.ParquetFileFormat().make_fragment(file))
-        with pytest.raises(pinrank.InvalidArgumentError, match="INT96"):
-            open_dataset(scanner, False).read_all()
+def test_parquet_file_object_is_refused_only_with_int96_timestamps(tmp_path):
+    def read_rows(times, **options):
+        pq.write_table(pa.table({"value": times}), tmp_path / "0.parquet", **options)
+        with (tmp_path / "0.parquet").open("rb") as file:
+            scanner = ds.Scanner.from_fragment(ds.ParquetFileFormat().make_fragment(file))
+            return open_dataset(scanner, False).read_all()["value"].to_pylist()
+
+    assert read_rows(pa.array([EVENING], pa.timestamp("ns"))) == [EVENING]
+    with pytest.raises(pinrank.InvalidArgumentError, match="Pass a path or a pyarrow"):
+        read_rows([datetime.datetime(9999, 12, 31)], use_deprecated_int96_timestamps=True)
 
 
 def test_column_that_the_first_file_lacks_is_refused(create_feed, store_rows, client, table_name):
@@ -311,37 +311,12 @@ def test_nested_json_integer_after_nulls_is_not_rounded(tmp_path, template, firs
 
 
 @pytest.mark.parametrize(
-    ("template", "columns"),
-    [
-        ("%s", {"value": ds.field("value").cast(pa.int64())}),
-        ("%s", {"text": ds.field("value").cast(pa.string())}),
-        ("%s", {"offset": ds.field("value") - 2.0**53}),
-        ("%s", {"id": ds.field("value").cast(pa.int64())}),
-        ("%s", {"score": ds.field("value")}),
-        ("%s", {"score": ds.field("value"), "value": ds.field("score")}),
-        ('{"number": %s}', {"number": ds.field("value", "number")}),
-        ('{"number": %s}', {"score": ds.field("value", "number")}),
-        pytest.param(
-            "%s",
-            {"value": ds.field("value") - 2.0**53},
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="it looks like a filtered selection",
-            ),
-        ),
-    ],
+    "expression", [ds.field("value").cast(pa.string()), ds.field("value") - 2.0**53]
 )
-def test_json_integer_of_a_computed_column_is_not_rounded(tmp_path, template, columns):
-    def read_rows(number):
-        values = [json.loads(template % value) for value in (1.0, number)]
-        files = ([{"id": 0, "score": 0.5, "value": value}] for value in values)
-        scanner = create_json_dataset(tmp_path, *files).scanner(columns)
-        return open_dataset(scanner, False).read_all()
-
-    assert read_rows(2**53 - 1).num_rows == 2
-    with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
-        read_rows(2**53 + 1)
+def test_computed_column_has_the_values_that_pyarrow_returns(tmp_path, expression):
+    dataset = create_json_dataset(tmp_path, [{"value": 1.0}], [{"value": 2**53 + 1}])
+    scanner = dataset.scanner({"computed": expression})
+    assert open_dataset(scanner, False).read_all() == scanner.to_table()
 
 
 def test_scanner_may_omit_the_column_or_row_of_a_large_json_integer(tmp_path):
