@@ -76,5 +76,5 @@ With everything in place, the 24 seeds and the five scripted cases pass in 2 s.
 
 ## Limits
 
-This design missed [a rollback of only the last second](bug-rollback-of-last-write.md), and let
-[a node that had been down since before the backup](bug-restored-snapshot-is-served.md) serve it.
+This design missed [a rollback of only the last second](bugs/rollback-of-last-write.md), and let
+[a node that had been down since before the backup](bugs/restored-snapshot-is-served.md) serve it.

@@ -26,7 +26,7 @@ than 3 s ahead stores its own time, so no node ever steps back. 1,000 nodes cost
 In a 10-minute simulation with four nodes, each partitioned for a minute in turn, every clock
 increased, never exceeded real time, and stayed within 3 s of it.
 
-A node that outlives an outage now returns to the stored time: [why](bug-clock-jumps-after-outage.md).
+A node that outlives an outage now returns to the stored time: [why](bugs/clock-jumps-after-outage.md).
 
 ## Limits
 

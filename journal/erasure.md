@@ -63,7 +63,7 @@ remains visible after the key is gone is each value's length, and which values u
 BLAKE3's keyed hash and extended output. The TLS library's AES-GCM-SIV has the same property and needs no review of ours, so it replaced that.
 
 A request record's fingerprint must stay comparable for an hour, across a replacement of the key, so the table's key cannot protect it.
-[The cluster's secret does](bug-hashes-confirm-erased-values.md).
+[The cluster's secret does](bugs/hashes-confirm-erased-values.md).
 
 ## Restores
 

@@ -24,7 +24,7 @@ A generator ends at its first exception, so a `DataLoader` ended normally after 
 | Retry the partition at the next call | Rejected by reading. The exception has used the worker's turn, so its later items arrive one rotation late |
 | Keep raising | Chosen. It is the guard that a result's Arrow reader uses ([python-binding.md](python-binding.md)) |
 
-The engines' own iterators need guards too ([bug-iterators-end-after-an-exception.md](bug-iterators-end-after-an-exception.md)).
+The engines' own iterators need guards too ([bugs/iterators-end-after-an-exception.md](bugs/iterators-end-after-an-exception.md)).
 
 The guess that every consumer inherits the dataset's `preserve_order` was wrong: Ray Train copies the dataset and
 replaces its `execution_options`, and a delayed first partition arrived last.

@@ -40,7 +40,7 @@ batch of image queries could refit every segment twice.
 | Option | Verdict |
 | --- | --- |
 | A file for each table | It needs its own lifetime, and its own part in erasure and in dropping a table |
-| The synthetic queries in the trailer of each index file (chosen, and later [removed](bug-erased-vector-in-index-file.md)) | 256 KiB at 128 dimensions. It is deleted with the structures, which hold aggregates of the same queries |
+| The synthetic queries in the trailer of each index file (chosen, and later [removed](bugs/erased-vector-in-index-file.md)) | 256 KiB at 128 dimensions. It is deleted with the structures, which hold aggregates of the same queries |
 
 A profile is synthesized only once, because many different sums of the same queries would tell more about each. A restored one
 stays for 4,096 queries. In one restart with 1M rows in local files, the 7 loads took 0.15 s together, and no index file was

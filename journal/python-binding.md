@@ -58,7 +58,7 @@ returned its batch: 39 of 39 interrupted scans of a healthy cluster ended normal
 
 The Python methods above it use `for batch in stream: return batch`. Since 3.10, CPython runs handlers only at
 calls and backward jumps, so nothing can raise in between. A test raises at each call in turn, and fails with
-`next(stream)` in place of the loop. CI runs it on CPython 3.11 ([other versions](bug-interrupt-leaves-lock-held.md)). Native classes would not depend on that
+`next(stream)` in place of the loop. CI runs it on CPython 3.11 ([other versions](bugs/interrupt-leaves-lock-held.md)). Native classes would not depend on that
 rule, but the asyncio coroutine would still need it.
 
 An Arrow reader cannot continue, because `read_all` discards its batches on an exception. It reads a generator
@@ -85,4 +85,4 @@ Each hazard was only reasoned about, and removed before it was observed.
 
 Of 200 children forked while another thread was streaming blobs, none failed or hung in a search.
 
-Locks that another thread holds at the fork are the subject of [bug-forked-child-hangs.md](bug-forked-child-hangs.md).
+Locks that another thread holds at the fork are the subject of [bugs/forked-child-hangs.md](bugs/forked-child-hangs.md).

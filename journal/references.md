@@ -44,7 +44,7 @@ A multipart ETag is the MD5 of the parts' MD5s. Guessing the part size could con
 for each part's length with `HEAD ?partNumber`. The ETag of an encrypted object only looks like an MD5, so after a mismatch one more
 `HEAD` reads the encryption headers. This was tested on MinIO, with plain, versioned and SSE-KMS buckets; the rules for Amazon's default
 encryption and directory buckets have not run against Amazon S3. Two equal downloads later
-[proved too weak](bug-repeated-download-damage.md), so an object that the server cannot verify is hashed at its commit after all.
+[proved too weak](bugs/repeated-download-damage.md), so an object that the server cannot verify is hashed at its commit after all.
 
 ## The cache
 
