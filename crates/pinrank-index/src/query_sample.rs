@@ -3,7 +3,7 @@
 //! A query can be the vector of a row that is later erased. So only aggregates of many distinct
 //! queries leave the sample, and it can drop the queries themselves. With the other queries, those
 //! aggregates still reveal one, so they must never be stored, and an erasure starts a new epoch and
-//! waits until nothing of an earlier one is left. See journal/bug-erased-vector-in-query-profile.md.
+//! waits until nothing of an earlier one is left. See journal/bugs/erased-vector-in-query-profile.md.
 
 use std::sync::{Arc, Weak};
 

@@ -122,7 +122,7 @@ async fn missing_rows_that_a_takedown_could_have_named_are_reported() -> Result<
     Ok(())
 }
 
-/// An expected failure. See journal/bug-load-checker-accepts-loss.md.
+/// An expected failure. See journal/bugs/load-checker-accepts-loss.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the checker accepted the loss")]
 async fn missing_rows_of_exactly_the_next_takedown_are_reported() {

@@ -1,7 +1,7 @@
 //! Compares each reply with a second member's state at the same revision.
 //!
 //! A checksum covers only an entry that is returned with its value. It does not reveal a lost key,
-//! the lost newest record of a key, or a damaged revision. See journal/bug-damaged-running-etcd-member.md.
+//! the lost newest record of a key, or a damaged revision. See journal/bugs/damaged-running-etcd-member.md.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

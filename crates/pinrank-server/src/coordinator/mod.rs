@@ -1,11 +1,11 @@
 //! The coordinator role: everything that a client can ask for, independent of the transport.
 
 mod actions;
-mod admission;
-mod feeds;
 mod json_merge;
+mod memory_budget;
 mod metrics;
 mod read;
+mod takedown_list;
 mod tokens;
 mod write_lookups;
 
@@ -23,8 +23,8 @@ use pinrank_rpc::{Caller, Router};
 use pinrank_table::{LIST_ITEM_BYTES, TableWriter, WriterContext};
 use rustix::process::{Resource, getrlimit};
 
-use self::admission::MemoryBudget;
-pub(crate) use self::admission::Reservation;
+use self::memory_budget::MemoryBudget;
+pub(crate) use self::memory_budget::Reservation;
 use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;

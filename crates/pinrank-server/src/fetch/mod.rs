@@ -1,8 +1,8 @@
 //! The fetch role: sends the blobs of this worker's packs directly to assemblers.
 
-#[cfg(target_os = "linux")]
-mod admission;
 mod buffers;
+#[cfg(target_os = "linux")]
+mod cache_policy;
 #[cfg(target_os = "linux")]
 mod direct;
 mod metrics;

@@ -13,8 +13,8 @@ use pinrank_core::BlobHandle;
 use rustix::fs::{Advice, fadvise};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
-use super::admission::CacheAdmission;
 use super::buffers::{BUFFER_BYTES, BufferPool};
+use super::cache_policy::CacheAdmission;
 use super::direct::{ALIGNMENT, DirectRead, MAX_READ_COUNT, ReadQueue, is_cached};
 use super::metrics;
 use super::reply::Part;

@@ -87,7 +87,7 @@ fn buffer_is_reused_only_after_its_last_slice_is_dropped() {
 mod direct_reads {
     use rustix::fs::{Advice, fadvise};
 
-    use super::super::admission::ADMISSION_MISS_COUNT;
+    use super::super::cache_policy::ADMISSION_MISS_COUNT;
     use super::super::direct::{ReadQueue, is_cached};
     use super::super::prefetch::Prefetcher;
     use super::*;

@@ -1,7 +1,7 @@
 //! Starts and stops one node: connects its roles to the catalog, the storage and the network.
 
-mod admission;
 mod config;
+mod join_checks;
 mod revocations;
 mod worker_sample;
 
@@ -60,7 +60,7 @@ impl Node {
             .transpose()?;
         let catalog = Catalog::connect(config.catalog.clone()).await?;
         catalog.check_compaction_permission().await?;
-        let join_options = admission::create_join_options(config).await?;
+        let join_options = join_checks::create_join_options(config).await?;
         let peer_client = config.create_rpc_client(TokenId::generate())?;
         config.storage.verify_history(&catalog, &join_options.address, &peer_client).await?;
         let identity =
@@ -103,7 +103,7 @@ impl Node {
             .spawn(revocations::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
-        admission::add_routes(&mut router, &identity, tables.catalog().clone());
+        join_checks::add_routes(&mut router, &identity, tables.catalog().clone());
         if config.roles.fetch {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);

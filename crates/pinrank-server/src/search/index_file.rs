@@ -1,7 +1,7 @@
 //! The local file of a segment's scan structures, which saves building them again.
 //!
 //! It depends only on the segment's rows. A query can be the vector of a row that is erased later,
-//! and aggregates of queries reveal it. See journal/bug-erased-vector-in-index-file.md.
+//! and aggregates of queries reveal it. See journal/bugs/erased-vector-in-index-file.md.
 
 use std::os::unix::fs::FileExt;
 

@@ -10,10 +10,12 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
-use super::fence::{Refusal, convert_unfenced_error};
+use super::idempotency::fence::{Refusal, convert_unfenced_error};
+use super::idempotency::request_log::{
+    Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown,
+};
+use super::idempotency::table_digest::TableDigest;
 use super::placement::SegmentPlacement;
-use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
-use super::table_digest::TableDigest;
 use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
 use crate::fingerprint::Fingerprint;

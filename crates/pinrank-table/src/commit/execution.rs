@@ -11,12 +11,12 @@ use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::trace::{measure_phase, record_note};
 use tokio::time::sleep;
 
-use super::admission::Permit;
 use super::change::Change;
-use super::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
+use super::idempotency::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
+use super::idempotency::request_log::{RequestState, mark_outcome_unknown};
 use super::queue::Outcome;
 use super::request::WriteRequest;
-use super::request_log::{RequestState, mark_outcome_unknown};
+use super::write_lock::Permit;
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
 

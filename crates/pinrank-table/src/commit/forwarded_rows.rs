@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-use super::admission::SharedValues;
+use super::idempotency::request_log::RequestKey;
 use super::request::WriteRequest;
-use super::request_log::RequestKey;
+use super::write_lock::SharedValues;
 
 /// A write of at most this many IDs is sent without a reservation.
 const MAX_UNRESERVED_ROW_COUNT: usize = 100_000;

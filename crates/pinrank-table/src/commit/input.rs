@@ -8,11 +8,11 @@ use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{Acknowledgment, WriteRows};
 use pinrank_core::{ErrorCode, Result, TableSchema};
 
-use super::fence::{Fence, convert_unfenced_error};
-use super::replaced_schemas::read_covering_schema;
+use super::idempotency::fence::{Fence, convert_unfenced_error};
+use super::idempotency::replaced_schemas::read_covering_schema;
+use super::idempotency::request_log::{RequestId, RequestKey, mark_outcome_unknown};
+use super::idempotency::unconverted_rows::InputHasher;
 use super::request::{Input, WriteRequest};
-use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
-use super::unconverted_rows::InputHasher;
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
 use crate::TableSelector;

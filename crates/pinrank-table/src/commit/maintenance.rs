@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableWriter;
-use super::request_log::delete_expired_records;
+use super::idempotency::request_log::delete_expired_records;
 use crate::compaction::Policy;
 
 /// The least time between two runs of any task.

@@ -16,11 +16,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::change::Change;
+use super::change::proposal::Proposal;
 use super::draft::Draft;
-use super::proposal::Proposal;
-use super::replaced_schemas::keep_replaced_schema;
-use super::request_log::RequestRecord;
-use super::table_digest::TableDigest;
+use super::idempotency::replaced_schemas::keep_replaced_schema;
+use super::idempotency::request_log::RequestRecord;
+use super::idempotency::table_digest::TableDigest;
 use super::{Mutation, TableWriter, metrics};
 use crate::keys::format_head_key;
 use crate::selector::create_dropped_error;

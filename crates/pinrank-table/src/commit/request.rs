@@ -8,8 +8,8 @@ use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 
-use super::request_log::{RequestId, RequestKey};
-use super::unconverted_rows::UnconvertedRows;
+use super::idempotency::request_log::{RequestId, RequestKey};
+use super::idempotency::unconverted_rows::UnconvertedRows;
 use crate::TableSelector;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};

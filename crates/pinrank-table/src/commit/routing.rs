@@ -19,10 +19,10 @@ use pinrank_rpc::{Recovery, Request, Router, hedge};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::fence::is_final_refusal;
 use super::forwarded_rows::ReserveRows;
+use super::idempotency::fence::is_final_refusal;
+use super::idempotency::request_log::mark_outcome_unknown;
 use super::request::{WriteClass, WriteRequest};
-use super::request_log::mark_outcome_unknown;
 use super::{Mutation, TableWriter, metrics};
 
 /// Probes normally detect a failed coordinator long before this timeout.

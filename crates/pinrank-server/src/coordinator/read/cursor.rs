@@ -14,7 +14,7 @@ use pinrank_table::{RowAddress, Snapshot};
 use super::barred_rows::BarredRows;
 use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
-use crate::coordinator::admission::Reservation;
+use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::observe_phase;
 use crate::scatter::SearchCluster;
 use crate::search::protocol::Oversized;

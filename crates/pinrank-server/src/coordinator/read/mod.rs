@@ -44,7 +44,7 @@ use self::read_ahead::BlockReader;
 use self::service::CallerService;
 use self::stream_memory::StreamMemory;
 use super::Coordinator;
-use super::admission::Reservation;
+use super::memory_budget::Reservation;
 use super::metrics::{observe_phase, observe_request};
 
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.

@@ -1,4 +1,4 @@
-//! The memory of a stream that this node assembles. See journal/bug-streams-wait-for-large-rows.md.
+//! The memory of a stream that this node assembles. See journal/bugs/streams-wait-for-large-rows.md.
 
 use parking_lot::Mutex;
 use pinrank_core::Result;
@@ -65,7 +65,7 @@ mod tests {
     use pinrank_core::TokenId;
 
     use super::*;
-    use crate::coordinator::admission::MemoryBudget;
+    use crate::coordinator::memory_budget::MemoryBudget;
 
     const STREAM_BYTES: usize = 32 << 20;
     /// What a stream needs for the largest blob.

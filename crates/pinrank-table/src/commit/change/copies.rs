@@ -5,18 +5,18 @@ use std::collections::HashMap;
 use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
-use super::TableWriter;
 use super::matches::RowMatches;
 use super::part::WriteFiles;
 use super::proposal::Proposal;
-use super::rewrite::{CopiedSegment, SourceRows, Transform, rewrite_rows};
+use crate::commit::TableWriter;
+use crate::commit::rewrite::{CopiedSegment, SourceRows, Transform, rewrite_rows};
 use crate::{Patch, Snapshot};
 
 /// Uncommitted segments that hold exactly one copy of each matched row.
 ///
 /// A row that is deleted, replaced or patched after being copied costs no I/O: the commit marks its
 /// copy as deleted, or gives the copy the same patch.
-pub(super) struct RowCopies {
+pub(in crate::commit) struct RowCopies {
     pub transform: Transform,
     segments: Vec<CopiedSegment>,
     /// Files that the commit will not reference.

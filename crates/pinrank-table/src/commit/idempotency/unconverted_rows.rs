@@ -27,7 +27,7 @@ pub(crate) struct UnconvertedRows {
 }
 
 #[derive(Default)]
-pub(super) struct InputHasher(Mutex<HasherState>);
+pub(in crate::commit) struct InputHasher(Mutex<HasherState>);
 
 #[derive(Clone, Copy, Default)]
 struct HasherState {

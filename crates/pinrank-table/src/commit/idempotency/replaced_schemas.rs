@@ -8,14 +8,14 @@ use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 
 use super::fence::Refusal;
 use super::request_log::{Annotation, RequestKey};
-use super::validation::is_extension;
+use crate::commit::validation::is_extension;
 use crate::{Snapshot, SnapshotSelector, TableSelector, Tables};
 
 /// A marker takes the place of a larger schema, so that the restore still fits into its transaction.
 const MAX_SCHEMA_BYTES: usize = MAX_TRANSACTION_BYTES / 2;
 
 /// Returns the operation that keeps the schema of `head`, if its successor lacks a column of it.
-pub(super) fn keep_replaced_schema(
+pub(in crate::commit) fn keep_replaced_schema(
     head: &Snapshot,
     next_schema: &TableSchema,
     cluster_time_ms: u64,
@@ -32,7 +32,7 @@ pub(super) fn keep_replaced_schema(
 }
 
 /// Returns a schema with all columns of the committed `version`, which need not be retained.
-pub(super) async fn read_covering_schema(
+pub(in crate::commit) async fn read_covering_schema(
     tables: &Tables,
     table: TableSelector<'_>,
     version: u64,

@@ -9,13 +9,13 @@ use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use tokio::sync::OnceCell;
 
 use super::copies::RowCopies;
-use super::delegation::DelegatedUpload;
 use super::id_lookup::SegmentIds;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
-use super::rewrite::{Transform, ValueSource};
-use super::validation::{check_staged_schema, parse_assignments};
-use super::{Mutation, TableWriter};
+use crate::commit::rewrite::delegation::DelegatedUpload;
+use crate::commit::rewrite::{Transform, ValueSource};
+use crate::commit::validation::{check_staged_schema, parse_assignments};
+use crate::commit::{Mutation, TableWriter};
 use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot, Tables};
@@ -66,7 +66,7 @@ impl WriteFiles {
         self.upload.get()
     }
 
-    pub(super) fn add_delegated_upload(&self, upload: DelegatedUpload) {
+    pub(in crate::commit) fn add_delegated_upload(&self, upload: DelegatedUpload) {
         self.delegated_uploads.lock().push(upload);
     }
 
@@ -78,7 +78,7 @@ impl WriteFiles {
     }
 }
 
-pub(super) struct Part {
+pub(in crate::commit) struct Part {
     pub matches: RowMatches,
     effect: Effect,
     /// The segment that an upsert adds. Its IDs are those of `matches`.

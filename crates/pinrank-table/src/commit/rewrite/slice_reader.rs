@@ -5,8 +5,8 @@ use arrow::array::RecordBatch;
 use pinrank_core::Result;
 use pinrank_core::decoded_size::count_null_row_bits;
 
-use super::{RowAddress, RowSource};
 use crate::Snapshot;
+use crate::commit::{RowAddress, RowSource};
 use crate::segment::count_array_bytes;
 
 const TARGET_SLICE_BYTES: u64 = 2 << 20;

@@ -8,27 +8,27 @@ use pinrank_catalog::{Compare, KeyValue, Transaction};
 use pinrank_core::{Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-use super::Mutation;
 use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
-use super::request::{Input, Selection, WriteRequest};
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord};
 use super::table_digest::TableDigest;
 use super::unconverted_rows::UnconvertedRows;
 use crate::Tables;
+use crate::commit::Mutation;
+use crate::commit::request::{Input, Selection, WriteRequest};
 use crate::fingerprint::Fingerprint;
 
 /// Bounds the size of the fence of one request ID's input.
 const MAX_HASHED_REFUSAL_COUNT: usize = 64;
 
 /// Returns whether `error` is a verdict on the write. Other errors describe only one attempt.
-pub(super) fn needs_fence(error: &Error) -> bool {
+pub(in crate::commit) fn needs_fence(error: &Error) -> bool {
     use ErrorCode::{Conflict, InvalidArgument, NotFound, SnapshotExpired};
     matches!(error.code, Conflict | InvalidArgument | NotFound | SnapshotExpired)
 }
 
 /// Returns whether no execution of `request` can commit after one of them has returned `error`.
 /// The records of a dropped table are not read, so `NOT_FOUND` does not show that none has committed.
-pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
+pub(in crate::commit) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
     match error.code {
         ErrorCode::AlreadyExists => true,
         ErrorCode::NotFound => false,
@@ -38,7 +38,7 @@ pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
 
 /// Converts an `error` for which no fence is stored. Clients take `CONFLICT` and `SNAPSHOT_EXPIRED`
 /// as final, but a search node or a worker can also answer one attempt with them.
-pub(super) fn convert_unfenced_error(error: Error) -> Error {
+pub(in crate::commit) fn convert_unfenced_error(error: Error) -> Error {
     match error.code {
         ErrorCode::Conflict | ErrorCode::SnapshotExpired => Error::unavailable(error.message),
         _ => error,
@@ -47,7 +47,7 @@ pub(super) fn convert_unfenced_error(error: Error) -> Error {
 
 /// The stored value of a fence.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Refusal {
+pub(in crate::commit) struct Refusal {
     code: ErrorCode,
     /// Set by earlier releases, in place of [`InputRefusal::column_types`].
     column_types: Option<u64>,
@@ -79,7 +79,7 @@ impl Refusal {
 
 /// Input that the table's columns refused, or that is compared with such input.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct InputRefusal {
+pub(in crate::commit) struct InputRefusal {
     /// The types that the table gave the input's columns.
     column_types: Option<u64>,
     /// The types and the values of its [`UnconvertedRows`].
@@ -105,7 +105,7 @@ impl InputRefusal {
 }
 
 /// Returns whether any state of the table refuses `request`.
-pub(super) fn depends_on_state(request: &WriteRequest) -> bool {
+pub(in crate::commit) fn depends_on_state(request: &WriteRequest) -> bool {
     let is_unconditional = matches!(
         *request.mutation,
         Mutation::Delete { selection: Selection { filter: None, .. } }
@@ -120,7 +120,7 @@ pub(super) fn depends_on_state(request: &WriteRequest) -> bool {
 }
 
 /// Identifies some of the writes with one request ID. The others may still use that ID.
-pub(super) struct Fence {
+pub(in crate::commit) struct Fence {
     request_key: RequestKey,
     key: RequestKey,
     /// Set if `key` identifies the write only by its column names.
@@ -217,7 +217,7 @@ impl Fence {
 }
 
 /// The fences that must not refuse a write when it commits.
-pub(super) struct FenceConditions(Vec<(Compare, Fence)>);
+pub(in crate::commit) struct FenceConditions(Vec<(Compare, Fence)>);
 
 impl FenceConditions {
     /// Assumes that no fence is stored, so that a write reads none unless its transaction fails.

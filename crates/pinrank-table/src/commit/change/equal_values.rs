@@ -10,9 +10,9 @@ use tokio::time::timeout;
 
 use super::base_version::RowSet;
 use super::part::Part;
-use super::request::MAX_SMALL_WRITE_IDS;
-use super::{RowAddress, SliceReader, WriterContext};
 use crate::Snapshot;
+use crate::commit::request::MAX_SMALL_WRITE_IDS;
+use crate::commit::{RowAddress, SliceReader, WriterContext};
 use crate::patch::select_values;
 
 /// A search node may have to load the rows from a fetch worker, for which no small write may wait.
@@ -20,7 +20,7 @@ const SMALL_COMPARISON_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Returns the rows of `parts` in the committed `snapshot`, if the write changes none of them.
 /// Storing the values is correct in any case, so a failed comparison counts as a difference.
-pub(super) async fn find_equal_rows(
+pub(in crate::commit) async fn find_equal_rows(
     context: &WriterContext,
     snapshot: &Arc<Snapshot>,
     parts: &[Part],

@@ -9,7 +9,7 @@ use crate::patch::ValueKey;
 use crate::{Snapshot, SnapshotSelector, Tables};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct TableDigest {
+pub(in crate::commit) struct TableDigest {
     key_file_id: FileId,
     digest: u64,
 }

@@ -18,7 +18,7 @@ use crate::fingerprint::Fingerprint;
 const KEYED_FENCE_PREFIX: &str = "requests/keyed-fences/";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct KeyedFingerprint {
+pub(in crate::commit) struct KeyedFingerprint {
     key_id: u64,
     digest: u64,
 }
@@ -33,7 +33,7 @@ impl KeyedFingerprint {
 /// By scope and request ID: the catalog key of each fence, and its fingerprint unless that is keyed.
 type InheritedFences = HashMap<(String, String), Vec<(String, Option<String>)>>;
 
-pub(super) struct FingerprintKey {
+pub(in crate::commit) struct FingerprintKey {
     secret: Secret,
     /// The fences of an earlier release or secret, to which no node adds. A transaction must not
     /// compare them, because etcd logs the keys that it compares.

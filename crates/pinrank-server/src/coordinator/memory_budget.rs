@@ -1,4 +1,4 @@
-//! Bounds the memory of all reads on one coordinator. See journal/bug-stalled-streams.md.
+//! Bounds the memory of all reads on one coordinator. See journal/bugs/stalled-streams.md.
 //!
 //! A read holds its memory for as long as its consumer stalls. So bulk reads must leave a headroom
 //! for small ones, and one token must leave a share for the others. If that is too little, the

@@ -1,5 +1,9 @@
 //! Streams stored rows into new segments. It holds one output segment and a few slices in memory.
 
+pub(super) mod delegation;
+pub(super) mod row_source;
+pub(super) mod slice_reader;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,8 +18,10 @@ use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::id_lookup::SegmentIds;
-use super::{LocalRowSource, RowAddress, RowSource, SliceReader, TableWriter, WriterContext};
+use crate::commit::change::id_lookup::SegmentIds;
+use crate::commit::{
+    LocalRowSource, RowAddress, RowSource, SliceReader, TableWriter, WriterContext,
+};
 use crate::compaction::{get_size_tier, move_blobs, read_pack_lists};
 use crate::patch::select_values;
 use crate::segment::{count_array_bytes, get_ids, run_cpu_task};

@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::id_lookup::SegmentIds;
-use super::part::WriteFiles;
-use super::rewrite::{CopiedSegment, SourceRows, Transform, rewrite_rows};
-use super::{TableWriter, metrics};
+use super::{CopiedSegment, SourceRows, Transform, rewrite_rows};
+use crate::commit::change::id_lookup::SegmentIds;
+use crate::commit::change::part::WriteFiles;
+use crate::commit::{TableWriter, metrics};
 use crate::{SegmentRef, Snapshot};
 
 /// A smaller rewrite takes less time than a worker needs to start following the table.
@@ -59,7 +59,7 @@ struct WrittenSegment {
 }
 
 /// An upload of a worker. Dropping this makes the worker fence it, unless it has committed.
-pub(super) struct DelegatedUpload {
+pub(in crate::commit) struct DelegatedUpload {
     pub ticket: UploadTicket,
     _call: AbortOnDropHandle<Result<()>>,
 }
@@ -109,7 +109,7 @@ impl TableWriter {
     }
 
     /// Returns copies of `rows` that a worker wrote, or `None` if this node must write them itself.
-    pub(super) async fn delegate_rewrite(
+    pub(in crate::commit) async fn delegate_rewrite(
         &self,
         files: &WriteFiles,
         snapshot: &Snapshot,

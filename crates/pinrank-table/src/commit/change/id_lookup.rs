@@ -23,7 +23,7 @@ const RETENTION: Duration = Duration::from_secs(120);
 
 /// The IDs of one segment.
 #[derive(Serialize, Deserialize)]
-pub(super) struct SegmentIds {
+pub(in crate::commit) struct SegmentIds {
     /// Ascending and unique.
     pub ids: Arc<[i64]>,
     /// The position of each of `ids`.
@@ -50,7 +50,10 @@ impl SegmentIds {
 
 /// Iterates over the indexes of the IDs that two sorted lists share. It takes logarithmic time if
 /// one list is short, and linear time otherwise.
-pub(super) fn intersect_ids(left: &[i64], right: &[i64]) -> impl Iterator<Item = (usize, usize)> {
+pub(in crate::commit) fn intersect_ids(
+    left: &[i64],
+    right: &[i64],
+) -> impl Iterator<Item = (usize, usize)> {
     fn skip_below(ids: &[i64], start: usize, bound: i64) -> usize {
         let mut step = 1;
         while ids.get(start + step).is_some_and(|&id| id < bound) {
@@ -77,7 +80,7 @@ pub(super) fn intersect_ids(left: &[i64], right: &[i64]) -> impl Iterator<Item =
 
 /// A cache over all tables, oldest first. Segments are immutable, so no entry is ever wrong.
 #[derive(Default)]
-pub(super) struct RecentSegments(Mutex<VecDeque<(FileId, Arc<SegmentIds>, Instant)>>);
+pub(in crate::commit) struct RecentSegments(Mutex<VecDeque<(FileId, Arc<SegmentIds>, Instant)>>);
 
 impl RecentSegments {
     pub fn insert_segment(&self, segment_id: FileId, ids: Arc<SegmentIds>) {

@@ -15,7 +15,7 @@ use crate::{Bars, Tables};
 const BAR_FILE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct BarredIds {
+pub(in crate::commit) struct BarredIds {
     /// The write's IDs. Each list is ascending.
     id_lists: Vec<Arc<[i64]>>,
     /// The bars of the last rebase.

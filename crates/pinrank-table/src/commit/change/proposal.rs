@@ -11,7 +11,7 @@ use roaring::RoaringBitmap;
 use super::id_lookup::SegmentIds;
 use crate::{LogEntry, Patch, PatchEdit, SegmentRef, Snapshot};
 
-pub(super) struct Proposal {
+pub(in crate::commit) struct Proposal {
     pub entry: LogEntry,
     /// Its version and sequence are set when it commits.
     pub acknowledgment: Acknowledgment,

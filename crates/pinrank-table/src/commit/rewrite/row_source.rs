@@ -15,7 +15,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::{Preloader, Readiness};
+use crate::commit::{Preloader, Readiness};
 use crate::patch::PatchedSegment;
 use crate::{PatchFiles, Segment, SegmentEntry, SegmentRef, Snapshot};
 

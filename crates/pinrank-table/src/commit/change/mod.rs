@@ -1,5 +1,16 @@
 //! The state of one write between its first evaluation and its commit.
 
+pub(super) mod barred;
+pub(super) mod base_version;
+pub(super) mod copies;
+pub(super) mod equal_values;
+pub(super) mod id_lookup;
+pub(super) mod matches;
+pub(super) mod part;
+pub(super) mod proposal;
+pub(super) mod restoration;
+pub(super) mod value_key;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,20 +20,20 @@ use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::admission::STALE_COUNT_TO_EXCLUDE_WRITES;
-use super::barred::BarredIds;
-use super::base_version::{BaseVersion, RowSet, add_missing_columns};
-use super::equal_values::find_equal_rows;
-use super::fence::FenceConditions;
-use super::matches::RowMatches;
-use super::part::{Part, WriteFiles};
-use super::placement::SegmentPlacement;
-use super::proposal::Proposal;
-use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
-use super::restoration::Restoration;
-use super::validation::{extend_schema, has_large_values, hash_map_order};
-use super::value_key::WriteKey;
-use super::{Mutation, TableWriter};
+use self::barred::BarredIds;
+use self::base_version::{BaseVersion, RowSet, add_missing_columns};
+use self::equal_values::find_equal_rows;
+use self::matches::RowMatches;
+use self::part::{Part, WriteFiles};
+use self::proposal::Proposal;
+use self::restoration::Restoration;
+use self::value_key::WriteKey;
+use crate::commit::idempotency::fence::FenceConditions;
+use crate::commit::placement::SegmentPlacement;
+use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
+use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
+use crate::commit::write_lock::STALE_COUNT_TO_EXCLUDE_WRITES;
+use crate::commit::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
 use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;

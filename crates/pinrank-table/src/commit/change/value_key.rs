@@ -7,7 +7,7 @@ use super::proposal::Proposal;
 use crate::patch::ValueKey;
 use crate::{Snapshot, Tables};
 
-pub(super) struct WriteKey {
+pub(in crate::commit) struct WriteKey {
     pub key: ValueKey,
     /// Whether the write has uploaded the key, and makes it the table's.
     is_new: bool,

@@ -11,14 +11,14 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::TableWriter;
 use super::fence::{InputRefusal, Refusal};
 use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
 use super::replaced_schemas::read_covering_schema;
-use super::request::WriteRequest;
 use super::table_digest::TableDigest;
-use super::validation::hash_map_order;
 use crate::Tables;
+use crate::commit::TableWriter;
+use crate::commit::request::WriteRequest;
+use crate::commit::validation::hash_map_order;
 use crate::fingerprint::Fingerprint;
 use crate::keys::TableKeys;
 
@@ -26,7 +26,7 @@ const RECORD_FORMAT_VERSION: u8 = 5;
 /// Annotations share the key prefix of records, so the two never have the same format version.
 const ANNOTATION_FORMAT_VERSION: u8 = 6;
 const KEY_PREFIX: &str = "requests/";
-pub(super) const FENCE_PREFIX: &str = "requests/fences/";
+pub(in crate::commit) const FENCE_PREFIX: &str = "requests/fences/";
 /// Followed by the key of an import's record, which expires with this annotation.
 const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
@@ -36,11 +36,11 @@ const RETENTION_MS: u64 = 65 * 60 * 1000;
 const MIN_RENEWAL_AGE_MS: u64 = 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
 /// A record that lists absent and barred IDs has up to 1 MB.
-pub(super) const RECORDS_PER_READ: usize = 16;
+pub(in crate::commit) const RECORDS_PER_READ: usize = 16;
 
 /// Identifies a write among the writes to one table.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct RequestId(pub String);
+pub(in crate::commit) struct RequestId(pub String);
 
 impl RequestId {
     /// Validates the caller's `request_id`, or generates one if there is none.
@@ -64,7 +64,7 @@ impl RequestId {
 type StoredAcknowledgment = ((u64, u32, u64), [(u64, Vec<i64>); 2]);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct RequestRecord {
+pub(in crate::commit) struct RequestRecord {
     acknowledgment: StoredAcknowledgment,
     cluster_time_ms: u64,
     identity: WriteIdentity,
@@ -83,7 +83,7 @@ fn decode_map_order<'de, D: Deserializer<'de>>(
 /// What a record knows about its write. Format version 2 has the first two variants, and version 4
 /// the first four. Their fingerprints are [`Fingerprint::legacy`].
 #[derive(Serialize, Deserialize)]
-pub(super) enum WriteIdentity {
+pub(in crate::commit) enum WriteIdentity {
     /// Format version 1 has no fingerprint.
     Unknown,
     Unkeyed(u64),
@@ -244,7 +244,7 @@ impl RequestRecord {
 
 /// A value that is stored beside the records, and expires like them.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Annotation {
+pub(in crate::commit) enum Annotation {
     Refusal(Refusal),
     ReplacedSchema(Arc<TableSchema>),
     Release,
@@ -267,10 +267,10 @@ impl Annotation {
 
 /// The catalog key of a write's record, or of an annotation.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct RequestKey(pub String);
+pub(in crate::commit) struct RequestKey(pub String);
 
 /// The state of a write, at one catalog revision.
-pub(super) enum RequestState {
+pub(in crate::commit) enum RequestState {
     /// The request ID is taken, by this write or another.
     Recorded(RequestRecord),
     /// Not committed, and its preconditions hold.
@@ -422,7 +422,10 @@ impl RequestKey {
 }
 
 /// Deletes the expired records of all tables, dropped ones included.
-pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Result<()> {
+pub(in crate::commit) async fn delete_expired_records(
+    catalog: &Catalog,
+    now_ms: u64,
+) -> Result<()> {
     let (mut range, mut page_length) = (KeyRange::prefix(KEY_PREFIX), EXPIRY_PAGE_LENGTH);
     // The records that were stored after an unexpired one are left to a later round, unread.
     let mut unexpired_revision = Revision::MAX;

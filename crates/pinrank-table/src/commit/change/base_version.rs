@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
 
 use super::matches::RowMatches;
-use super::{RowAddress, RowSource, SliceReader, TableWriter};
+use crate::commit::{RowAddress, RowSource, SliceReader, TableWriter};
 use crate::fingerprint::hash_stored_rows;
 use crate::segment::get_ids;
 use crate::{Pin, Snapshot, decode_handles};
@@ -46,7 +46,7 @@ struct RowDigest {
 }
 
 /// Live rows of one snapshot.
-pub(super) struct RowSet {
+pub(in crate::commit) struct RowSet {
     snapshot: Arc<Snapshot>,
     positions: Positions,
     /// Whether the selection depends on the rows' values.
@@ -201,7 +201,7 @@ impl RowSet {
     }
 }
 
-pub(super) struct BaseVersion {
+pub(in crate::commit) struct BaseVersion {
     /// Protects the base version, and with it all later ones unless only a lease or tag holds it.
     pub pin: Pin,
     /// The write's rows in the last snapshot in which they were found equal to those of the base.
@@ -277,7 +277,7 @@ impl BaseVersion {
 
 /// Returns `base` with the columns of `current` that `predicate` reads and whose names `base` lacks,
 /// or `None` if it lacks none.
-pub(super) fn add_missing_columns(
+pub(in crate::commit) fn add_missing_columns(
     base: &TableSchema,
     current: &TableSchema,
     predicate: &Predicate,

@@ -6,14 +6,14 @@ use pinrank_catalog::{Compare, Operation, encode_value};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result};
 
-use super::TableWriter;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
+use crate::commit::TableWriter;
 use crate::gc::UnmarkedErasures;
 use crate::keys::TableKeys;
 use crate::{Bars, LogEntry, Pin, Snapshot};
 
-pub(super) struct Restoration {
+pub(in crate::commit) struct Restoration {
     pub pin: Pin,
     /// Holds while the files of the pinned version exist.
     pub guard: Compare,

@@ -11,8 +11,8 @@ use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
 use super::id_lookup::{RecentSegments, SegmentIds};
-use super::request::Selection;
-use super::{RowAddress, SliceReader, TableWriter};
+use crate::commit::request::Selection;
+use crate::commit::{RowAddress, SliceReader, TableWriter};
 use crate::compaction::find_referencing_segments;
 use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
@@ -24,7 +24,7 @@ const MAX_STALE_ROW_COUNT: u64 = 4096;
 
 /// The rows of one segment that a write selects.
 #[derive(Clone)]
-pub(super) struct SegmentMatches {
+pub(in crate::commit) struct SegmentMatches {
     /// The segment in the snapshot of the last rebase.
     pub entry: Arc<SegmentEntry>,
     /// The rows that satisfy the selection, including some that are deleted.
@@ -71,7 +71,7 @@ impl PackSelection {
 
 /// The rows that a write selects in the snapshot of the last rebase.
 #[derive(Default)]
-pub(super) struct RowMatches {
+pub(in crate::commit) struct RowMatches {
     ids: Option<Arc<[i64]>>,
     filter: Option<(String, Predicate)>,
     /// Selects every row of these segments, in place of `ids` and `filter`.

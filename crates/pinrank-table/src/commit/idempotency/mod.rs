@@ -1,0 +1,9 @@
+//! Applies each write at most once, however often its request ID is repeated.
+
+pub(super) mod fence;
+pub(super) mod fingerprint_key;
+pub(super) mod import_records;
+pub(super) mod replaced_schemas;
+pub(super) mod request_log;
+pub(super) mod table_digest;
+pub(super) mod unconverted_rows;
