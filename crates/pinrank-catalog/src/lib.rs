@@ -16,7 +16,7 @@ mod faults;
 mod local;
 mod model;
 
-pub use client::{Catalog, decode_stored_value, has_checksum_mismatch};
+pub use client::{Catalog, FormatLevel, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
     CallerVerifier, ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership,
     Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles,

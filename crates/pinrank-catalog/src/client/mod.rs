@@ -5,6 +5,7 @@ mod checksum;
 mod confirmation;
 mod evidence_requests;
 mod failover;
+mod format_level;
 mod guard;
 mod lease;
 mod log_offset;
@@ -16,7 +17,7 @@ mod tests;
 mod watch;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub use self::checksum::{decode_stored_value, has_checksum_mismatch};
 pub(crate) use self::evidence_requests::EvidenceRequest;
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
+pub(crate) use self::format_level::FORMAT_LEVEL_KEY;
+pub use self::format_level::FormatLevel;
 use self::guard::Guard;
 pub(crate) use self::log_offset::LogOffset;
 use crate::backend::{Request, Response};
@@ -63,6 +66,8 @@ struct Shared {
     /// Whether a connection can outlive its etcd member, so that any reply may follow a restore.
     may_use_proxy: bool,
     highest_revision: AtomicI64,
+    /// The highest [`FormatLevel`] that this handle has seen.
+    format_level: AtomicU32,
     /// Set when the catalog turns out to be replaced or rolled back.
     mismatch: SetOnce<Error>,
     guard: Mutex<Option<Guard>>,
@@ -89,8 +94,13 @@ impl Catalog {
 
     /// Creates an empty catalog in this process. It follows tokio's clock, also when paused.
     pub fn in_memory() -> Self {
+        Self::in_memory_at(FormatLevel::NEWEST)
+    }
+
+    /// Like [`Self::in_memory`], for a cluster at `level`.
+    pub fn in_memory_at(level: FormatLevel) -> Self {
         let endpoint = Endpoint::new("memory", Arc::new(LocalBackend::in_memory()));
-        Self::new(vec![endpoint], CatalogConfig::DEFAULT_MEMBER_TTL, 0)
+        Self::new(vec![endpoint], CatalogConfig::DEFAULT_MEMBER_TTL, 0).with_format_level(level)
     }
 
     /// Returns another handle to the same catalog whose calls suffer faults drawn from `seed`.
@@ -99,7 +109,13 @@ impl Catalog {
         let endpoints = self.shared.pool.endpoints.iter().map(|endpoint| {
             Endpoint::new(&endpoint.address, injector.wrap_backend(endpoint.backend.clone()))
         });
-        (Self::new(endpoints.collect(), self.get_member_ttl(), seed), injector)
+        let catalog = Self::new(endpoints.collect(), self.get_member_ttl(), seed);
+        (catalog.with_format_level(self.get_format_level()), injector)
+    }
+
+    fn with_format_level(self, level: FormatLevel) -> Self {
+        self.shared.format_level.store(level.0, Ordering::Release);
+        self
     }
 
     /// Returns a handle to the same catalog that has observed nothing, so that it works after a
@@ -131,6 +147,7 @@ impl Catalog {
             member_ttl,
             may_use_proxy,
             highest_revision: AtomicI64::new(0),
+ format_level: AtomicU32::new(FormatLevel::RELEASE_0_2.0),
             mismatch: SetOnce::new(),
             guard: Mutex::default(),
             log_offset: SetOnce::new(),

@@ -1,11 +1,11 @@
 //! Keys, key ranges and reads.
 
 use bytes::Bytes;
-use pinrank_core::Result;
+use pinrank_core::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::decode_value;
+use super::{decode_record, decode_value};
 
 /// The catalog's logical clock. It starts at 1, and each transaction that changes a key adds 1.
 pub type Revision = i64;
@@ -32,8 +32,16 @@ pub struct KeyValue {
 impl KeyValue {
     /// Decodes a value written by [`encode_value`](crate::encode_value).
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T> {
-        decode_value(&self.value)
-            .map_err(|error| error.with_context(format_args!("catalog key '{}'", self.key)))
+        decode_value(&self.value).map_err(|error| self.add_context(error))
+    }
+
+    /// Decodes a value that [`encode_record`](crate::encode_record) encoded.
+    pub fn decode_record<T: DeserializeOwned>(&self) -> Result<T> {
+        decode_record(&self.value).map_err(|error| self.add_context(error))
+    }
+
+    fn add_context(&self, error: Error) -> Error {
+        error.with_context(format_args!("catalog key '{}'", self.key))
     }
 }
 

@@ -1,4 +1,8 @@
-//! The encoding of catalog values: one format version byte, then postcard.
+//! The encoding of catalog values: one format version byte, then postcard or a record.
+//!
+//! Postcard is positional, so its layouts cannot change. Every new kind of value is a record.
+
+use std::fmt::Display;
 
 use bytes::Bytes;
 use pinrank_core::{Error, Result};
@@ -6,6 +10,28 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const FORMAT_VERSION: u8 = 1;
+/// Differs from the version of every postcard layout, so that a key can change to a record.
+const RECORD_FORMAT_VERSION: u8 = 16;
+
+/// Encodes the struct `record` as a format version byte followed by MessagePack with named fields.
+///
+/// A reader skips unknown fields. So a record may gain a field that has a default, if earlier
+/// releases are correct without it, and otherwise only at a new format level.
+pub fn encode_record<T: Serialize>(record: &T) -> Bytes {
+    let mut bytes = vec![RECORD_FORMAT_VERSION];
+    rmp_serde::encode::write_named(&mut bytes, record).expect("records are serializable");
+    bytes.into()
+}
+
+/// Returns whether `bytes` are the output of [`encode_record`].
+pub fn is_record(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&RECORD_FORMAT_VERSION)
+}
+
+/// Decodes the output of [`encode_record`].
+pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    rmp_serde::from_slice(strip_version(RECORD_FORMAT_VERSION, bytes)?).map_err(convert_error)
+}
 
 /// Encodes `value` as a format version byte followed by postcard.
 ///
@@ -31,9 +57,16 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// Decodes the output of [`encode_versioned_value`].
 pub fn decode_versioned_value<T: DeserializeOwned>(format_version: u8, bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(strip_version(format_version, bytes)?).map_err(convert_error)
+}
+
+fn convert_error(error: impl Display) -> Error {
+    Error::data_corrupted(format!("cannot decode value: {error}"))
+}
+
+fn strip_version(format_version: u8, bytes: &[u8]) -> Result<&[u8]> {
     match bytes {
-        [version, body @ ..] if *version == format_version => postcard::from_bytes(body)
-            .map_err(|error| Error::data_corrupted(format!("cannot decode value: {error}"))),
+        [version, body @ ..] if *version == format_version => Ok(body),
         [version, ..] => Err(Error::data_corrupted(format!(
             "value has format version {version}; this build reads version {format_version}"
         ))),
@@ -44,6 +77,25 @@ pub fn decode_versioned_value<T: DeserializeOwned>(format_version: u8, bytes: &[
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn record_may_gain_a_field() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct OldRecord {
+            count: u32,
+        }
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct NewRecord {
+            zone: Option<String>,
+            count: u32,
+        }
+        let new_bytes = encode_record(&NewRecord { zone: Some("a".into()), count: 7 });
+        assert_eq!(decode_record(&new_bytes), Ok(OldRecord { count: 7 }));
+        let old_bytes = encode_record(&OldRecord { count: 7 });
+        assert_eq!(decode_record(&old_bytes), Ok(NewRecord { zone: None, count: 7 }));
+        assert!(is_record(&old_bytes) && !is_record(&encode_value(&7u32)));
+        assert!(decode_record::<OldRecord>(&encode_value(&7u32)).is_err());
+    }
 
     #[test]
     fn round_trips_and_rejects_other_versions() {

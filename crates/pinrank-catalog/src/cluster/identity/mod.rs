@@ -30,7 +30,7 @@ use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
 use self::verifier::{CLUSTER_ID_KEY, CatalogView, STATE_KEY, Verifier};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
-use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+use crate::{Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_value};
 
 const LOCK_FILE_NAME: &str = "identity.lock";
 
@@ -190,6 +190,7 @@ async fn open_identity(
     let admission = Admission { verifier: &verifier, options, node_id };
     // A copy of a running node, or a node with another secret, must not record a rollback.
     admission.check_not_running().await?;
+    verifier.catalog.read_format_level().await?;
     check_no_earlier_members(&verifier.catalog, cluster_id).await?;
     admission.check_state().await?;
     let (log_offset, restore_id) = restore::detect_restore(&verifier.catalog).await?;
@@ -229,6 +230,7 @@ async fn open_identity(
     witness.catalog.observe_revision(checkpoint.revision);
     witness.catalog.set_guard(witness.create_guard());
     witness.persist_evidence().await;
+    witness.catalog.read_format_level().await?;
     let requests = witness.catalog.subscribe_to_evidence_requests();
     let _task = spawn_shared_task(witness.clone().run(requests));
     Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
@@ -258,7 +260,7 @@ async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
     }
     let cluster_id = ClusterId::generate();
     let put = Operation::put(CLUSTER_ID_KEY, encode_value(&cluster_id));
-    let transaction = Transaction::new([Compare::absent(CLUSTER_ID_KEY)], [put])
+    let transaction = Transaction::new([Compare::absent(CLUSTER_ID_KEY)], [put, FormatLevel::NEWEST.create_put()])
         .with_failure([Operation::get(CLUSTER_ID_KEY)]);
     let result = catalog.transact_idempotent(transaction).await?;
     result.get_entry(0).map_or(Ok(cluster_id), KeyValue::decode)

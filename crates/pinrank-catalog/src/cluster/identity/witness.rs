@@ -18,7 +18,7 @@ use super::evidence::{ClusterState, Evidence, WitnessRecord};
 use super::restore::{RESTORE_ID_KEY, detect_restore};
 use super::stored::write_evidence;
 use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, format_witness_key};
-use crate::client::EvidenceRequest;
+use crate::client::{EvidenceRequest, FORMAT_LEVEL_KEY};
 use crate::cluster::member_view::MEMBER_PREFIX;
 use crate::{
     Catalog, Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
@@ -118,6 +118,7 @@ impl Witness {
         let operations = [
             Operation::put(key, encode_value(&self.record)),
             Operation::Get(RangeQuery::new(KeyRange::prefix(MEMBER_PREFIX)).with_limit(0)),
+            Operation::get(FORMAT_LEVEL_KEY),
         ];
         let transaction = Transaction::new(self.create_guard(), operations);
         let result = self.catalog.transact_idempotent(transaction).await?;
@@ -129,6 +130,7 @@ impl Witness {
             checkpoint.revision = checkpoint.revision.max(result.revision);
         }
         self.catalog.set_guard(self.create_guard());
+        self.catalog.observe_format_level(result.reads[1].entries.first())?;
         Ok(result.reads[0].key_count as u32)
     }
 
