@@ -108,14 +108,18 @@ class Client:
         name: str = "",
         *,
         tables: Sequence[str] | None = None,
+        reference_prefixes: Sequence[str] | None = None,
         ttl_seconds: int | None = None,
     ) -> CreatedToken:
         """Create an access token, optionally limited to `tables` and to `ttl_seconds`.
 
-        `name` describes it in `list_tokens`.
+        `name` describes it in `list_tokens`. A token with `tables` may store references only to
+        the objects under `reference_prefixes`.
         """
+        # A node of 0.2.0 refuses the field, even if it is empty.
+        grant = {"reference_prefixes": reference_prefixes} if reference_prefixes else {}
         created = self._call_action(
-            "create_token", role=role, name=name, tables=tables, ttl_seconds=ttl_seconds
+            "create_token", role=role, name=name, tables=tables, ttl_seconds=ttl_seconds, **grant
         )
         return cast(CreatedToken, created)
 

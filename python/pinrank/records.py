@@ -160,6 +160,7 @@ class TokenInfo(TypedDict):
     role: Role
     name: str
     tables: list[str] | None
+    reference_prefixes: list[str]
     expires_at: str | None
 
 

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
 use pinrank_core::{Error, Result, TokenId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -73,8 +74,11 @@ impl Secret {
     ) -> String {
         let mut claims = format!("pinrank_{role}_{token_id}");
         if *limits != TokenLimits::default() {
-            let bytes = postcard::to_stdvec(limits).expect("limits are strings and integers");
-            claims = format!("{claims}_{}", hex::encode(bytes));
+            claims = format!("{claims}_{}", encode_claim(limits));
+        }
+        // A node of 0.2.0 ignores this claim, and lets every token reference every object.
+        if !limits.reference_prefixes.is_empty() {
+            claims = format!("{claims}_{}", encode_claim(&limits.reference_prefixes));
         }
         format!("{claims}_{}", hex::encode(self.sign("token", &[claims.as_bytes()]).0))
     }
@@ -87,12 +91,20 @@ impl Secret {
         }
         let mut fields = claims.strip_prefix("pinrank_")?.split('_');
         let (role, token_id) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-        let limits = match fields.next() {
-            Some(text) => postcard::from_bytes(&hex::decode(text).ok()?).ok()?,
-            None => TokenLimits::default(),
-        };
-        Some(Caller { role, token_id, limits })
+        let mut limits: TokenLimits = decode_claim(fields.next())?;
+        limits.reference_prefixes = decode_claim(fields.next())?;
+        // A later release may add a claim that restricts the token.
+        fields.next().is_none().then_some(Caller { role, token_id, limits })
     }
+}
+
+fn encode_claim(claim: &impl Serialize) -> String {
+    hex::encode(postcard::to_stdvec(claim).expect("claims are strings and integers"))
+}
+
+/// An absent claim has its default value.
+fn decode_claim<T: DeserializeOwned + Default>(text: Option<&str>) -> Option<T> {
+    text.map_or(Some(T::default()), |text| postcard::from_bytes(&hex::decode(text).ok()?).ok())
 }
 
 /// The claims of a valid token.
@@ -213,6 +225,7 @@ mod tests {
     fn limits_cannot_be_removed_or_changed() {
         let authenticator = Authenticator::new(get_secret());
         let limits = TokenLimits::new(Some(vec!["agency_photos".into()]), Some(3600)).unwrap();
+        let limits = limits.with_reference_prefixes(&["/mnt/agency".into()]).unwrap();
         let token = get_secret().create_limited_token(Role::Write, TokenId::generate(), &limits);
         let caller = authenticator.authorize(&token, Role::Write).unwrap();
         assert_eq!(caller.limits, limits);
@@ -220,11 +233,12 @@ mod tests {
             caller.check_table("agency_photos").is_ok() && caller.check_table("agency").is_err()
         );
 
-        let text = token.split('_').nth(3).unwrap();
-        for replacement in ["_", "_0000_"] {
-            let changed = token.replace(&format!("_{text}_"), replacement);
-            let error = authenticator.authorize(&changed, Role::Read).unwrap_err();
-            assert_eq!(error.code, ErrorCode::Unauthenticated);
+        for text in token.split('_').skip(3).take(2) {
+            for replacement in ["_", "_0000_"] {
+                let changed = token.replace(&format!("_{text}_"), replacement);
+                let error = authenticator.authorize(&changed, Role::Read).unwrap_err();
+                assert_eq!(error.code, ErrorCode::Unauthenticated);
+            }
         }
     }
 

@@ -53,6 +53,7 @@ async fn connect_with_new_token(
         role: Role::Write,
         name: "history recorder".to_owned(),
         tables: Some(vec![table]),
+        reference_prefixes: Vec::new(),
         ttl_seconds: Some(TOKEN_TTL_SECONDS),
     };
     let created = context.client.call_action(&action).await?;

@@ -147,7 +147,7 @@ impl Catalog {
             member_ttl,
             may_use_proxy,
             highest_revision: AtomicI64::new(0),
- format_level: AtomicU32::new(FormatLevel::RELEASE_0_2.0),
+            format_level: AtomicU32::new(FormatLevel::RELEASE_0_2.0),
             mismatch: SetOnce::new(),
             guard: Mutex::default(),
             log_offset: SetOnce::new(),

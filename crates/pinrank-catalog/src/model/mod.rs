@@ -11,5 +11,8 @@ pub use transaction::{
     Compare, CompareOperator, CompareTarget, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS,
     Operation, Transaction, TransactionResult,
 };
-pub use value::{decode_record, encode_record, is_record, decode_value, decode_versioned_value, encode_value, encode_versioned_value};
+pub use value::{
+    decode_record, decode_value, decode_versioned_value, encode_record, encode_value,
+    encode_versioned_value, is_record,
+};
 pub use watch::{Event, WatchStream, WatchUpdate};

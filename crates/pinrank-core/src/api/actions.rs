@@ -428,6 +428,9 @@ define_actions! {
         pub name: String,
         /// The only tables that the token may use. The default is all.
         pub tables: Option<Vec<String>>,
+        /// The prefixes of the objects that a token with `tables` may reference. The default is none.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub reference_prefixes: Vec<String>,
         /// How long the token is valid. The default is until it is revoked.
         pub ttl_seconds: Option<u64>,
     } -> CreatedToken;

@@ -180,6 +180,9 @@ pub struct TokenInfo {
     pub name: String,
     /// The only tables that it may use, or `None` for all.
     pub tables: Option<Vec<String>>,
+    /// The prefixes of the objects that it may reference, if it has `tables`.
+    #[serde(default)]
+    pub reference_prefixes: Vec<String>,
     /// When it expires.
     pub expires_at: Option<chrono::DateTime<chrono::Utc>>,
 }

@@ -146,16 +146,17 @@ impl Coordinator {
             ready(reservation.set_amount(row_count).map(|()| batch))
         });
         let batches = self.guard_input(caller, batches);
+        let writer = self.writer.with_reference_grant(caller.limits.get_reference_grant());
         let acknowledgment = match command {
             WriteCommand::Create(definition) => {
-                let creation = self.create_table(definition, call_id, schema, batches);
+                let creation = self.create_table(&writer, definition, call_id, schema, batches);
                 metrics::observe_request("create", creation).await
             }
             WriteCommand::Upsert(write) => {
-                metrics::observe_request("upsert", self.writer.upsert(write, batches)).await
+                metrics::observe_request("upsert", writer.upsert(write, batches)).await
             }
             WriteCommand::Merge(write) => {
-                metrics::observe_request("merge", self.writer.merge(write, batches)).await
+                metrics::observe_request("merge", writer.merge(write, batches)).await
             }
         }?;
         self.context.tables.catalog().wait_for_evidence().await;
@@ -164,6 +165,7 @@ impl Coordinator {
 
     async fn create_table(
         &self,
+        writer: &TableWriter,
         definition: CreateTable,
         call_id: Option<CommitId>,
         schema: &Schema,
@@ -195,8 +197,6 @@ impl Coordinator {
         )?;
         let batches = stream::iter(first_batch.map(Ok)).chain(batches);
         let retention = self.fetch_default_retention().await?;
-        self.writer
-            .create_table(&table, Arc::new(schema), retention, batches, request_id, call_id)
-            .await
+        writer.create_table(&table, Arc::new(schema), retention, batches, request_id, call_id).await
     }
 }

@@ -5,18 +5,28 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
-use pinrank_catalog::{MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
+use pinrank_catalog::{
+    MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_record, encode_value,
+};
 use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
 use pinrank_core::{Error, LeaseId, Result, TokenId};
 use pinrank_rpc::{Caller, TokenLimits};
 use pinrank_table::{LeaseApplicant, REVOKED_TOKEN_PREFIX, validate_name};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
 
 const ISSUED_PREFIX: &str = "tokens/issued/";
 /// Has a key only for a token with limits.
 const LIMITS_PREFIX: &str = "tokens/limits/";
+/// Has a key only for a token with reference prefixes.
+const GRANT_PREFIX: &str = "tokens/grants/";
+
+#[derive(Serialize, Deserialize)]
+struct GrantRecord {
+    token_id: TokenId,
+    reference_prefixes: Vec<String>,
+}
 
 /// The fields by which any action names its table.
 #[derive(Deserialize)]
@@ -65,14 +75,15 @@ impl Coordinator {
 
     pub(super) async fn create_token(
         &self,
-        CreateToken { role, name, tables, ttl_seconds }: CreateToken,
+        CreateToken { role, name, tables, reference_prefixes, ttl_seconds }: CreateToken,
         caller: &Caller,
     ) -> Result<CreatedToken> {
         if role == Role::Node {
             return Err(Error::invalid_argument("role must be read, write or admin"));
         }
         tables.iter().flatten().try_for_each(|table| validate_name("table", table))?;
-        let limits = TokenLimits::new(tables, ttl_seconds)?;
+        let limits =
+            TokenLimits::new(tables, ttl_seconds)?.with_reference_prefixes(&reference_prefixes)?;
         if let Some(lifetime) = caller.limits.get_remaining_time()
             && limits.get_remaining_time().is_none_or(|time| time > lifetime)
         {
@@ -89,6 +100,11 @@ impl Coordinator {
             let record = encode_value(&(token_id, &limits));
             operations.push(Operation::put(format!("{LIMITS_PREFIX}{token_id}"), record));
         }
+        if !limits.reference_prefixes.is_empty() {
+            let reference_prefixes = limits.reference_prefixes.clone();
+            let record = encode_record(&GrantRecord { token_id, reference_prefixes });
+            operations.push(Operation::put(format!("{GRANT_PREFIX}{token_id}"), record));
+        }
         self.run_operations(operations).await?;
         let secret = self.context.authenticator.secret();
         Ok(CreatedToken { token_id, token: secret.create_limited_token(role, token_id, &limits) })
@@ -102,6 +118,10 @@ impl Coordinator {
         let limit_entries = catalog.list(LIMITS_PREFIX).await?.entries;
         let mut limits_by_token: HashMap<TokenId, TokenLimits> =
             limit_entries.iter().map(|entry| entry.decode()).collect::<Result<_>>()?;
+        for entry in catalog.list(GRANT_PREFIX).await?.entries {
+            let GrantRecord { token_id, reference_prefixes } = entry.decode_record()?;
+            limits_by_token.entry(token_id).or_default().reference_prefixes = reference_prefixes;
+        }
         let (mut tokens, mut deletions) = (Vec::new(), Vec::new());
         for entry in issued_entries {
             let (token_id, role, name) = entry.decode()?;
@@ -109,8 +129,16 @@ impl Coordinator {
             if limits.is_expired() || entry.mod_revision < secret_revision {
                 deletions.extend(create_deletions(token_id));
             } else {
-                let (expires_at, tables) = (limits.expires_at().map(Into::into), limits.tables);
-                tokens.push(TokenInfo { token_id, role, name, tables, expires_at });
+                let expires_at = limits.expires_at().map(Into::into);
+                let TokenLimits { tables, reference_prefixes, .. } = limits;
+                tokens.push(TokenInfo {
+                    token_id,
+                    role,
+                    name,
+                    tables,
+                    reference_prefixes,
+                    expires_at,
+                });
             }
         }
         for batch in deletions.chunks(MAX_TRANSACTION_OPERATIONS) {
@@ -172,6 +200,7 @@ impl Coordinator {
     }
 }
 
-fn create_deletions(token_id: TokenId) -> [Operation; 2] {
-    [ISSUED_PREFIX, LIMITS_PREFIX].map(|prefix| Operation::delete(format!("{prefix}{token_id}")))
+fn create_deletions(token_id: TokenId) -> [Operation; 3] {
+    [ISSUED_PREFIX, LIMITS_PREFIX, GRANT_PREFIX]
+        .map(|prefix| Operation::delete(format!("{prefix}{token_id}")))
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{BlobHandle, Error, ErrorCode, Result, compute_checksum};
-use pinrank_rpc::Router;
+use pinrank_rpc::{ReferenceGrant, Router};
 use serde::{Deserialize, Serialize};
 
 use self::cache::ObjectCache;
@@ -107,12 +107,16 @@ impl References {
     }
 
     /// Returns the record of each of `values`, and its object's length.
-    pub async fn resolve_values(&self, values: Vec<Bytes>) -> Result<Vec<(Bytes, u32)>> {
-        let records = stream::iter(values).map(|value| self.resolve_value(value));
+    pub async fn resolve_values(
+        &self,
+        values: Vec<Bytes>,
+        grant: &ReferenceGrant,
+    ) -> Result<Vec<(Bytes, u32)>> {
+        let records = stream::iter(values).map(|value| self.resolve_value(value, grant));
         records.buffered(CONCURRENT_CHECK_COUNT).try_collect().await
     }
 
-    async fn resolve_value(&self, value: Bytes) -> Result<(Bytes, u32)> {
+    async fn resolve_value(&self, value: Bytes, grant: &ReferenceGrant) -> Result<(Bytes, u32)> {
         let text = str::from_utf8(&value).map_err(|_| {
             Error::invalid_argument("a reference column takes URIs or paths, not an object's bytes; to write rows back, read them with `references`")
         })?;
@@ -125,8 +129,10 @@ impl References {
         } else {
             (text.to_owned(), None)
         };
+        let granted_prefix = grant.find_prefix(&uri)?;
         let (root, path) = self.find_root(&uri)?;
-        let version = root.read_version(path, expected.as_ref()).await;
+        let directory_length = granted_prefix.len().saturating_sub(uri.len() - path.len());
+        let version = root.read_version(path, directory_length, expected.as_ref()).await;
         let version = version.map_err(|error| match error.code {
             // `NOT_FOUND` from a write means that the table is missing.
             ErrorCode::NotFound | ErrorCode::Conflict => Error::invalid_argument(error.message),

@@ -54,7 +54,7 @@ impl SuspectPrefixes {
             if !self.0.lock().contains(prefix) {
                 continue;
             }
-            let cause = match timeout(PROBE_TIMEOUT, root.read_version(PROBE_PATH, None)).await {
+            let cause = match timeout(PROBE_TIMEOUT, root.read_version(PROBE_PATH, 0, None)).await {
                 Ok(Err(error)) if error.code == ErrorCode::Unavailable => error.message,
                 Err(_) => format!("no reply within {PROBE_TIMEOUT:?}"),
                 Ok(_) => {

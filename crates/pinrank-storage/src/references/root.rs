@@ -97,16 +97,18 @@ impl ObjectRoot {
     }
 
     /// Returns the version of the object at `path`. It downloads an S3 object only if the server has
-    /// no hash of it.
+    /// no hash of it. No symbolic link may lead out of the directory that the first
+    /// `directory_length` bytes of `path` name.
     pub(super) async fn read_version(
         &self,
         path: &str,
+        directory_length: usize,
         expected: Option<&ObjectVersion>,
     ) -> Result<ObjectVersion> {
         check_path(path)?;
         match &self.0 {
             Source::Directory(root) => {
-                let version = use_file(root, path, |file| {
+                let version = use_file(root, path.split_at(directory_length), |file| {
                     let mut hasher = blake3::Hasher::new();
                     hasher.update_reader(file)?;
                     Ok(ObjectVersion::from_hash(hasher.count(), hasher.finalize()))
@@ -137,7 +139,7 @@ impl ObjectRoot {
         check_path(path)?;
         match &self.0 {
             Source::Directory(root) => {
-                let (version, bytes) = use_file(root, path, |mut file| {
+                let (version, bytes) = use_file(root, ("", path), |mut file| {
                     let mut bytes = Vec::new();
                     let size = file.read_to_end(&mut bytes)? as u64;
                     Ok((ObjectVersion::from_hash(size, blake3::hash(&bytes)), bytes))
@@ -327,15 +329,19 @@ fn open_directory(path: &std::path::Path) -> Result<Dir> {
 /// a symlink that leaves `root`, even if it is replaced concurrently.
 async fn use_file<T: Send + 'static>(
     root: &std::path::Path,
-    path: &str,
+    (subdirectory, path): (&str, &str),
     read: fn(io::Take<File>) -> io::Result<T>,
 ) -> Result<T> {
-    let (root, path) = (root.to_owned(), path.to_owned());
+    let (root, subdirectory, path) = (root.to_owned(), subdirectory.to_owned(), path.to_owned());
     run_blocking(move || {
         let mut options = OpenOptions::new();
         // Without `O_NONBLOCK`, opening a FIFO would wait for a writer.
         options.read(true).custom_flags(libc::O_NONBLOCK);
-        let file = open_directory(&root)?.open_with(path, &options).map_err(convert_file_error)?;
+        let mut directory = open_directory(&root)?;
+        if !subdirectory.is_empty() {
+            directory = directory.open_dir(subdirectory).map_err(convert_file_error)?;
+        }
+        let file = directory.open_with(path, &options).map_err(convert_file_error)?;
         let metadata = file.metadata().map_err(convert_file_error)?;
         if !metadata.is_file() {
             return Err(Error::invalid_argument("not a regular file"));

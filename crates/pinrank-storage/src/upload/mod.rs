@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use pinrank_catalog::Transaction;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
+use pinrank_rpc::ReferenceGrant;
 pub use record::UploadTicket;
 pub(crate) use record::{
     FencedUpload, OpenUploads, UploadListing, close_uploads, get_start_revision,
@@ -36,6 +37,7 @@ pub struct Upload {
     context: Arc<Context>,
     id: UploadId,
     kind: UploadKind,
+    reference_grant: ReferenceGrant,
     /// Every file that may exist on some disk.
     attempted_files: Mutex<Vec<FileRef>>,
     /// The attempts that `write_file` did not return, so that no commit can reference them.
@@ -56,6 +58,7 @@ impl Upload {
             context,
             id,
             kind: UploadKind::Insert,
+            reference_grant: ReferenceGrant::default(),
             attempted_files: Mutex::default(),
             abandoned_files: Mutex::default(),
             replicated_files: Mutex::default(),
@@ -68,6 +71,12 @@ impl Upload {
     /// Sets the kind of this upload's files, which is [`UploadKind::Insert`] by default.
     pub fn with_kind(mut self, kind: UploadKind) -> Self {
         self.kind = kind;
+        self
+    }
+
+    /// Sets the objects that this upload may reference, which are none by default.
+    pub fn with_reference_grant(mut self, grant: ReferenceGrant) -> Self {
+        self.reference_grant = grant;
         self
     }
 
@@ -178,7 +187,7 @@ impl Upload {
     /// Checks the objects that the `values` of a reference column name. Returns the record of each,
     /// with the object's length.
     pub async fn resolve_references(&self, values: Vec<Bytes>) -> Result<Vec<(Bytes, u32)>> {
-        self.context.references.resolve_values(values).await
+        self.context.references.resolve_values(values, &self.reference_grant).await
     }
 
     /// Returns the ticket that commits the upload. The commit must follow the last `write_file`.

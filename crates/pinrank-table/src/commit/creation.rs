@@ -66,6 +66,7 @@ impl TableWriter {
         }
         input.max_item_count = self.context.max_row_item_count;
         let upload = tables.storage().begin_upload().await?;
+        let upload = upload.with_reference_grant(self.reference_grant.clone());
         let staged = match (stage_rows(&upload, &mut input).await, input.get_complete_fingerprint())
         {
             (Err(error), Some(rows)) => {

@@ -96,6 +96,7 @@ impl TableWriter {
         // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
         // is not marked as committed, and dropping it lets the catalog decide.
         let upload = tables.storage().begin_upload().await?;
+        let upload = upload.with_reference_grant(self.reference_grant.clone());
         let pin = self.pin_written_table(&write).await.map_err(convert_unfenced_error)?;
         let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
         let key = RequestKey::new(table_id, &request_id);

@@ -9,7 +9,7 @@ use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{Error, ErrorCode, Result, TableId};
-use pinrank_rpc::{RpcClient, Secret};
+use pinrank_rpc::{ReferenceGrant, RpcClient, Secret};
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -56,7 +56,10 @@ pub struct WriterContext {
 /// A write whose future is dropped, or that fails with `COMMIT_UNKNOWN`, may have been committed.
 /// Repeating it with the same request ID applies it at most once.
 #[derive(Clone)]
-pub struct TableWriter(Arc<WriterState>);
+pub struct TableWriter {
+    state: Arc<WriterState>,
+    pub(super) reference_grant: ReferenceGrant,
+}
 
 /// What the clones of a [`TableWriter`] share.
 pub struct WriterState {
@@ -80,14 +83,14 @@ impl Deref for TableWriter {
     type Target = WriterState;
 
     fn deref(&self) -> &WriterState {
-        &self.0
+        &self.state
     }
 }
 
 impl TableWriter {
-    /// Creates a writer, without I/O.
+    /// Creates a writer, without I/O. Its rows may reference no object.
     pub fn new(context: WriterContext) -> Self {
-        Self(Arc::new(WriterState {
+        let state = Arc::new(WriterState {
             fingerprint_key: FingerprintKey::new(context.secret.clone()),
             forwarded_rows: ForwardedRows::new(context.max_forwarded_row_count),
             context,
@@ -99,7 +102,13 @@ impl TableWriter {
             rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
             large_value_permits: Semaphore::new(MAX_LARGE_REWRITES).into(),
             next_rewriter_index: rand::random_range(0..1 << 30).into(),
-        }))
+        });
+        Self { state, reference_grant: ReferenceGrant::default() }
+    }
+
+    /// Returns a clone whose rows may reference the objects of `reference_grant`.
+    pub fn with_reference_grant(&self, reference_grant: ReferenceGrant) -> Self {
+        Self { state: self.state.clone(), reference_grant }
     }
 
     /// Sets columns of the selected rows to constants.

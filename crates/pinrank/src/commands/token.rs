@@ -26,6 +26,10 @@ pub enum TokenCommand {
         /// The only tables that the token may use [default: all]
         #[arg(long, value_name = "NAMES", value_delimiter = ',')]
         tables: Option<Vec<String>>,
+        /// Let a token with --tables reference the objects under this directory or
+        /// s3://BUCKET/PREFIX. Repeat it for several [default: none]
+        #[arg(long = "reference-prefix", value_name = "PREFIX", requires = "tables")]
+        reference_prefixes: Vec<String>,
         /// How long the token is valid [default: until it is revoked]
         #[arg(long, value_name = "N")]
         ttl_seconds: Option<u64>,
@@ -42,15 +46,30 @@ pub enum TokenCommand {
 impl TokenCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let created = match self {
-            Self::Create { role, tables, ttl_seconds, secret_file: Some(path), .. } => {
-                let (token_id, limits) =
-                    (TokenId::generate(), TokenLimits::new(tables, ttl_seconds)?);
+            Self::Create {
+                role,
+                tables,
+                reference_prefixes,
+                ttl_seconds,
+                secret_file: Some(path),
+                ..
+            } => {
+                let token_id = TokenId::generate();
+                let limits = TokenLimits::new(tables, ttl_seconds)?
+                    .with_reference_prefixes(&reference_prefixes)?;
                 let token = read_secret(&path)?.create_limited_token(role, token_id, &limits);
                 CreatedToken { token_id, token }
             }
-            Self::Create { role, name, tables, ttl_seconds, secret_file: None } => {
-                let action =
-                    CreateToken { role, name: name.unwrap_or_default(), tables, ttl_seconds };
+            Self::Create {
+                role,
+                name,
+                tables,
+                reference_prefixes,
+                ttl_seconds,
+                secret_file: None,
+            } => {
+                let name = name.unwrap_or_default();
+                let action = CreateToken { role, name, tables, reference_prefixes, ttl_seconds };
                 options.connect().await?.call_action(&action).await?
             }
             Self::List => return options.run_action(ListTokens {}).await,

@@ -85,6 +85,7 @@ impl DemoCommand {
                 role: Role::Read,
                 name: "demo page".to_owned(),
                 tables: None,
+                reference_prefixes: Vec::new(),
                 ttl_seconds: None,
             })
             .await?

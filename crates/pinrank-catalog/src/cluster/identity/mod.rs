@@ -30,7 +30,9 @@ use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
 use self::verifier::{CLUSTER_ID_KEY, CatalogView, STATE_KEY, Verifier};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
-use crate::{Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_value};
+use crate::{
+    Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_value,
+};
 
 const LOCK_FILE_NAME: &str = "identity.lock";
 
@@ -260,8 +262,11 @@ async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
     }
     let cluster_id = ClusterId::generate();
     let put = Operation::put(CLUSTER_ID_KEY, encode_value(&cluster_id));
-    let transaction = Transaction::new([Compare::absent(CLUSTER_ID_KEY)], [put, FormatLevel::NEWEST.create_put()])
-        .with_failure([Operation::get(CLUSTER_ID_KEY)]);
+    let transaction = Transaction::new(
+        [Compare::absent(CLUSTER_ID_KEY)],
+        [put, FormatLevel::NEWEST.create_put()],
+    )
+    .with_failure([Operation::get(CLUSTER_ID_KEY)]);
     let result = catalog.transact_idempotent(transaction).await?;
     result.get_entry(0).map_or(Ok(cluster_id), KeyValue::decode)
 }
