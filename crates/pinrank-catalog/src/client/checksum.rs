@@ -94,7 +94,7 @@ fn is_legacy_value(value: &[u8]) -> bool {
     matches!(value, [1 | 2, ..]) || (!value.is_empty() && value.iter().all(is_digit))
 }
 
-fn encode_stored_value(key: &str, value: &[u8]) -> Bytes {
+pub(crate) fn encode_stored_value(key: &str, value: &[u8]) -> Bytes {
     let mut stored_value = Vec::with_capacity(value.len() + crate::CHECKSUM_OVERHEAD_BYTES);
     stored_value.push(MARKER);
     stored_value.extend_from_slice(value);

@@ -28,6 +28,8 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, SetOnce, mpsc};
 use tokio::time::{Instant, sleep};
 
+#[cfg(test)]
+pub(crate) use self::checksum::encode_stored_value;
 pub use self::checksum::{decode_stored_value, has_checksum_mismatch};
 pub(crate) use self::evidence_requests::EvidenceRequest;
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;

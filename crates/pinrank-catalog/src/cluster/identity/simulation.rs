@@ -163,8 +163,12 @@ impl Cluster {
 
     /// Restores `backup` without its leased keys, and then raises its revision by `write_count`.
     async fn restore_backup(&self, backup: &RangeResult, write_count: usize) {
-        let entries =
-            backup.entries.iter().filter(|entry| entry.lease.is_none()).cloned().collect();
+        let mut entries =
+            Vec::from_iter(backup.entries.iter().filter(|entry| entry.lease.is_none()).cloned());
+        // The other values are restored as builds without checksums stored them.
+        for entry in entries.iter_mut().filter(|entry| crate::is_record(&entry.value)) {
+            entry.value = crate::client::encode_stored_value(&entry.key, &entry.value);
+        }
         let revision = backup.revision;
         let state = DurableState { revision, last_lease_id: 1 << 40, leases: Vec::new(), entries };
         let backend = LocalBackend::new(state, None);
