@@ -120,8 +120,8 @@ def test_numbered_shards_get_ids_in_numeric_order(importer):
     embeddings = [[float(index), 1.0] for index in range(12)]
     for index, embedding in enumerate(embeddings):
         np.save(importer.create_path(f"shard_{index}.npy"), np.array([embedding], np.float32))
-    importer.assert_refused("numeric order", *sorted(importer.directory.iterdir()))
-    assert importer.import_rows()["embedding"].to_pylist() == embeddings
+    rows = importer.import_rows(*sorted(importer.directory.iterdir()))
+    assert rows["embedding"].to_pylist() == embeddings
 
 
 @pytest.mark.parametrize("dtype", ["<f2", ">f4", "<f8", "i1", ">i2", "<i8", "<u4"])
@@ -137,10 +137,12 @@ def test_metadata_beside_npy_files_is_matched_by_row(importer):
     np.save(importer.create_path("vectors_0.npy"), embeddings[:2])
     np.save(importer.create_path("vectors_1.npy"), np.asfortranarray(embeddings[2:]))
     importer.write_text("metadata.csv", "caption\na\nb\nc\nd\n")
-    importer.assert_refused("4 rows without a column 'embedding', but the .npy files have 5")
+    importer.write_text(".manifest", "metadata.csv,vectors_0.npy,vectors_1.npy")
+    arguments = [".", "--manifest=.manifest", "--first-id=0"]
+    importer.assert_refused("lists 4 rows, but 5 vectors", *arguments)
     importer.write_text("metadata.csv", "caption\na\nb\nc\nd\ne\n")
     expected = {"id": [0, 1, 2, 3, 4], "caption": list("abcde"), "embedding": embeddings.tolist()}
-    assert importer.import_rows(".", "--chunk-size", "50").to_pydict() == expected
+    assert importer.import_rows(*arguments, "--chunk-size", "50").to_pydict() == expected
 
     importer.client.drop_table(importer.table_name)
     (importer.directory / "metadata.csv").unlink()

@@ -1,6 +1,9 @@
 """The names and the order of input files never give a row another row's vector or a wrong value."""
 
+import bz2
+import gzip
 import io
+import lzma
 from datetime import date, datetime
 
 import numpy as np
@@ -10,7 +13,12 @@ import pytest
 
 from support.commands import Importer, create_rows
 
-SHARD_INDEXES = range(12)
+COMPRESSORS = {
+    "gz": gzip.compress,
+    "zst": lambda data: pa.compress(data, "zstd", asbytes=True),
+    "bz2": bz2.compress,
+    "xz": lzma.compress,
+}
 
 
 @pytest.fixture
@@ -18,146 +26,37 @@ def importer(cluster, client, table_name, tmp_path):
     return Importer(cluster, client, table_name, tmp_path)
 
 
-def expand_pattern(importer, pattern):
-    """Return the paths in the order of a shell."""
-    return sorted(map(str, importer.directory.glob(pattern)))
-
-
-def write_shards(importer, get_matrix_name, has_metadata):
-    for index in SHARD_INDEXES:
-        np.save(importer.create_path(get_matrix_name(index)), np.array([[1, index]], np.float32))
-        if has_metadata:
-            importer.write_parquet(f"metadata/rows_{index}.parquet", pa.table({"id": [index]}))
-
-
-def assert_own_vectors(rows):
-    assert rows.to_pylist() == create_rows(SHARD_INDEXES).to_pylist()
-
-
-def test_metadata_in_shell_order_is_joined_only_with_matrices_in_that_order(importer):
-    write_shards(importer, "vectors/{}/matrix.npy".format, has_metadata=True)
-    metadata, matrices = (expand_pattern(importer, f"{name}/*") for name in ["metadata", "vectors"])
-    importer.assert_refused("numeric order", "vectors", *metadata)
-    importer.assert_refused("numeric order", *matrices, "metadata")
-    assert_own_vectors(importer.import_rows(*matrices, *metadata))
-
-
-def test_directories_of_matrices_in_shell_order_are_refused(importer):
-    write_shards(importer, "shard_{}/matrix.npy".format, has_metadata=False)
-    importer.assert_refused("numeric order", *expand_pattern(importer, "*"))
-    assert_own_vectors(importer.import_rows())
-
-
-def test_numbered_names_with_a_hash_are_read_in_numeric_order(importer):
-    write_shards(importer, lambda n: f"vectors/part_{n}_{40_503 * (n + 1):x}.npy", True)
-    importer.assert_refused("numeric order", *expand_pattern(importer, "vectors/*"), "metadata")
-    assert_own_vectors(importer.import_rows())
-
-
-def test_hexadecimal_names_of_a_fixed_width_keep_their_order(importer):
-    write_shards(importer, lambda index: f"part_{index + 9:02x}.npy", has_metadata=False)
-    assert_own_vectors(importer.import_rows())
-
-
-def test_shards_with_different_gaps_in_their_numbers_are_not_joined(importer):
-    write_shards(importer, "vectors/{}.npy".format, has_metadata=True)
-    for name in ["vectors/3.npy", "metadata/rows_8.parquet"]:
-        (importer.directory / name).unlink()
-    importer.assert_refused("a shard is missing")
-
-
-def write_numbered_shards(importer, matrix_numbers, file_numbers):
-    for index, (matrix_number, number) in enumerate(zip(matrix_numbers, file_numbers, strict=True)):
-        np.save(importer.create_path(f"emb_{matrix_number}.npy"), np.float32([[1, index]]))
-        importer.write_parquet(f"meta_{number}.parquet", pa.table({"id": [index]}))
-
-
+@pytest.mark.parametrize("extension", ["gz", "zst", "bz2", "xz"])
 @pytest.mark.parametrize(
-    ("matrix_numbers", "file_numbers"),
+    ("name", "lines"),
     [
-        ([0, 1, 2], [0, 1, 3]),
-        ([1, 2, 3], [0, 1, 3]),
-        ([0, 2], [0, 1]),
-        ([2, 3, 4], [0, 1, 2]),
-        ([0, 1], [2, 3]),
-        ([0, 1000, 2000], [0, 2000, 3000]),
-        ([0, 1000], [0, 2000]),
-        ([20240101, 20240108, 20240115], [20240108, 20240115, 20240122]),
-        ([20240101, 20240102], [20240101, 20240108]),
-        (["l14_2024-01-22", "l14_2024-01-29"], ["2024-01-29", "2024-02-05"]),
-        (["2024-01-15", "2024-01-22", "2024-02-05"], ["2024-01-15", "2024-01-29", "2024-02-05"]),
-        (["0_0", "0_1", "1_0"], ["0_0", "0_2", "1_0"]),
-        (["2024-01-01", "2024-01-15"], ["2024-01-15", "2024-02-01"]),
-        (["animals", "food", "sport"], ["animals", "cities", "sport"]),
-        (["aa", "ab", "ac"], ["ab", "ac", "ad"]),
-        (["0a", "0c", "0d"], ["0a", "0b", "0d"]),
-        (["01-29_93b8", "01-31_9e68", "02-01_683e"], ["01-29_93b8", "01-30_55a5", "02-01_683e"]),
-        (["0_0", "0_1", "0_2"], ["0_0", "0_2", "1_0"]),
-        ([0, 1, 2], ["0_0", "0_1", "1_1"]),
-        ([0, 1, 2], [0, 2000, 3000]),
-        ([0, 1, 3], ["animals", "food", "sport"]),
-        (["0_999", "2000_2999", "3000_3999"], ["1_1000", "1001_2000", "3001_4000"]),
-        (["2024-01-29", "2024-01-31", "2024-02-01"], [20240129, 20240130, 20240201]),
-        (["2024-01-01", "2024-01-02", "2024-01-03"], ["2024-01-01", "2024-01-03", "2024-02-01"]),
-        (["2024-01", "2024-02", "2024-03"], ["2024-01", "2024-03", "2025-01"]),
-        (["2024-1-8", "2024-1-9"], [20240109, 20240110]),
-        ([2, 3, 4], [1, 2, 3]),
-        (["1-of-3", "2-of-3"], [0, 1]),
-        (["art", "news", "news_local", "sport"], ["art", "news_local", "news_local_old", "sport"]),
-        pytest.param(
-            [0, 1],
-            [0, 5],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one side may count in another unit"
-            ),
-        ),
-        pytest.param(
-            [1, 2, 3],
-            [0, 1, 2],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one side may count from 1"
-            ),
-        ),
+        ("feed.csv", ["id,rights\n", "1,revoked\n"]),
+        ("feed.jsonl", ["\n", '{"id": 1, "rights": "revoked"}\n']),
     ],
 )
-def test_shards_are_not_joined_if_a_first_or_last_one_is_missing(
-    importer, matrix_numbers, file_numbers
-):
-    write_numbered_shards(importer, matrix_numbers, file_numbers)
-    importer.assert_refused("a shard is missing")
+def test_compressed_feed_is_merged_unless_it_is_truncated(importer, name, lines, extension):
+    rows = create_rows([0, 1], rights=["cleared"] * 2)
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text("plain.csv", "id,rights\n0,expired\n")
+    # `cat` and parallel compressors write several members.
+    data = b"".join(COMPRESSORS[extension](line.encode()) for line in lines)
+    path = importer.create_path(f"{name}.{extension}")
+    path.write_bytes(data[:-3])
+    assert "cannot decompress" in importer.run_command("merge", table.name, ".", expected_status=1)
+    path.write_bytes(data)
+    importer.run_command("merge", table.name, ".")
+    assert table.get([0, 1]).to_arrow()["rights"].to_pylist() == ["expired", "revoked"]
 
 
-@pytest.mark.parametrize("numbers", [[1, 2, 3], [0, 1000, 1990], [20240130, 20240131, 20240201]])
-def test_shards_that_count_from_1_or_in_rows_or_dates_are_joined(importer, numbers):
-    write_numbered_shards(importer, [0, 1, 2], numbers)
-    assert importer.import_rows().to_pylist() == create_rows([0, 1, 2]).to_pylist()
-
-
-@pytest.mark.parametrize(
-    ("matrix_numbers", "file_numbers"),
-    [
-        ([0, 1, 2, 3], [0, 3, 6, 9]),
-        ([0, 1000], [1, 1001]),
-        ([0, 1000], [999, 1999]),
-        (["0_1000", "1000_2000"], ["0_1000", "1000_1990"]),
-        ([1700000000, 1700000060], [1700000004, 1700000067]),
-        ([1, 2, 3], ["2024-01-01", "2024-01-08", "2024-01-15"]),
-        ([1, 2, 3], ["2024-01-22", "2024-01-29", "2024-02-05"]),
-        (["l14_01-22", "l14_01-29", "l14_02-05"], ["01-22", "01-29", "02-05"]),
-        (["0_0", "0_1", "1_0"], ["0_1", "0_2", "1_1"]),
-        (["v1_0", "v1_1", "v1_2"], ["rank0_part0", "rank0_part1", "rank1_part0"]),
-        (["v1_1", "v1_2", "v1_3", "v1_4"], ["7_00_00", "7_00_01", "7_01_00", "7_01_01"]),
-        (["v1_0", "v1_1000", "v1_2000"], ["0_0", "0_1", "1_0"]),
-        (["v0_1", "v0_1001", "v0_2001"], ["0_0", "0_1", "1_0"]),
-        (["train_0", "train_1", "train_2", "val_0"], ["train_1", "train_2", "train_3", "val_1"]),
-        (["test", "train", "val"], ["test", "train", "validation"]),
-        (["0_93b8", "1_9e68", "2_683e"], ["0_93b8", "1_55a5", "2_683e"]),
-        ([f"{index:02x}" for index in range(20)], [f"{index + 1:02x}" for index in range(20)]),
-    ],
-)
-def test_complete_shards_with_different_numbers_are_joined(importer, matrix_numbers, file_numbers):
-    write_numbered_shards(importer, matrix_numbers, file_numbers)
-    assert importer.import_rows().to_pylist() == create_rows(range(len(file_numbers))).to_pylist()
+@pytest.mark.parametrize("name", ["feed.xlsx", "feed.txt", "part-00000", "_feed.zip", "a/b.gz"])
+def test_file_of_an_unknown_type_in_a_directory_is_refused(importer, name):
+    importer.write_parquet("rows.parquet", create_rows([0]))
+    for skipped_name in ["_SUCCESS", "README.txt", "notes.md", "images/0.JPG", ".rows.crc"]:
+        importer.write_text(skipped_name, "")
+    importer.write_text(name, "id,rights\n0,revoked\n")
+    importer.assert_refused(f"{name} may hold rows")
+    (importer.directory / name).unlink()
+    assert importer.import_rows().to_pylist() == create_rows([0]).to_pylist()
 
 
 def test_directory_that_encloses_a_feed_does_not_replace_values(importer):
@@ -276,14 +175,8 @@ def test_null_partition_of_a_column_that_the_table_lacks_is_ignored(importer):
         (datetime(1850, 1, 1), {"legacyINT96": "", "timeZone": "Etc/UTC"}, False),
         (date(1582, 10, 15), {"legacyDateTime": "", "timeZone": "Europe/Prague"}, False),
         (date(1500, 3, 11), {"legacyINT96": ""}, False),
-        pytest.param(
-            datetime(1849, 12, 31, 23),
-            {"version": "2.4.8"},
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the file does not name its local zone"
-            ),
-        ),
+        (datetime(1849, 12, 31, 23), {"version": "2.4.8"}, True),
+        (datetime(1900, 1, 1), {"version": "2.4.8"}, False),
     ],
 )
 def test_value_that_the_legacy_calendar_of_spark_shifts_is_refused(

@@ -1,15 +1,30 @@
 """A join gives each row the vector of its own shard, or is refused."""
 
+import csv
 import itertools
-from urllib.parse import quote
+import random
+import subprocess
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from support.cluster import BINARY_PATH
 from support.commands import Importer, create_rows
 
-NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+# Each template names the file of a shard's key.
+TEMPLATES = ["{}", "part_{}", "{}_data", "shard={}/data", "v2_{}", "{0}/{0}"]
+KEY_LISTS = [
+    [0, 1, 2, 3, 4],
+    [8, 9, 10, 11, 12],
+    ["000", "001", "002", "003", "004"],
+    [0, 2, 4, 6, 8],
+    ["0_0", "0_1", "1_0", "1_1", "2_0"],
+    ["2024-01-30", "2024-01-31", "2024-02-01", "2024-02-02", "2024-03-01"],
+    ["news", "news_archive", "news-local", "New York", "Ústí"],
+    ["train_0", "train_1", "val_0", "val_1", "test"],
+    ["09", "0a", "0b", "10", "1a"],
+]
 
 
 @pytest.fixture
@@ -17,241 +32,179 @@ def importer(cluster, client, table_name, tmp_path):
     return Importer(cluster, client, table_name, tmp_path)
 
 
-def write_shards(importer, template, keys, row_counts):
-    """Write one side of a join. A key of None is a missing shard."""
-    offsets = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
+def write_shards(importer, template, keys, row_counts, has_ids=True):
+    """Write one side of a join, and return its names. A key of None is a missing shard."""
+    names, offsets = [], itertools.pairwise(itertools.accumulate(row_counts, initial=0))
     for key, (start, end) in zip(keys, offsets, strict=True):
+        if key is None:
+            continue
         ids, name = np.arange(start, end), template.format(key)
-        if key is not None and name.endswith(".npy"):
+        if name.endswith(".npy"):
             np.save(importer.create_path(name), np.stack([np.ones(len(ids)), ids], axis=1))
-        elif key is not None:
-            importer.write_parquet(name, pa.table({"id": ids}))
+        else:
+            importer.write_parquet(name, pa.table({"id" if has_ids else "rank": ids}))
+        names.append(name)
+    return names
 
 
-def assert_joined(importer, row_counts):
-    rows = importer.import_rows().select(["id", "embedding"])
-    assert rows.to_pylist() == create_rows(range(sum(row_counts))).to_pylist()
+def write_manifest(importer, lines):
+    with importer.create_path("manifest.csv").open("w", newline="") as file:
+        csv.writer(file).writerows(lines)
+    return ".", "--manifest", "manifest.csv"
 
 
-@pytest.mark.parametrize("row_counts", [[2, 2, 2], [1, 2, 3]])
+def assert_joined(importer, row_count, *arguments):
+    rows = importer.import_rows(*arguments).select(["id", "embedding"])
+    assert rows.to_pylist() == create_rows(range(row_count)).to_pylist()
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_generated_input_is_joined_rightly_or_refused(importer, seed):
+    """As the manual assumes, equal keys name one shard. Each side keeps several files."""
+    generator = random.Random(seed)
+    row_counts = generator.choice([[2] * 5, [2] * 5, generator.choices(range(4), k=5)])
+    key_lists = [generator.choice(KEY_LISTS)] * 2
+    if generator.random() < 0.25:
+        key_lists[1] = generator.choice([[20, 21, 22, 23, 24], list("edcba")])
+    templates = generator.choices(TEMPLATES, k=2)
+    missing_count, sides = generator.choice([0, 1, 1, 2]), []
+    for keys, template, extension in zip(key_lists, templates, ["npy", "parquet"], strict=True):
+        missing = generator.sample(keys, missing_count)
+        keys = [None if key in missing else key for key in keys]
+        sides.append(
+            write_shards(importer, f"{extension}/{template}.{extension}", keys, row_counts)
+        )
+    arguments = generator.choice(
+        [["."], generator.sample(sides[0] + sides[1], k=10 - 2 * missing_count)]
+    )
+    command = [BINARY_PATH, "import", importer.table_name, *arguments]
+    status = subprocess.call(command, env=importer.environment, cwd=importer.directory)
+    if status == 0:
+        rows = importer.client.open_table(importer.table_name).scan(columns=["*"]).to_arrow()
+        assert rows["embedding"].to_pylist() == [[1, row_id] for row_id in rows["id"].to_pylist()]
+        return
+    assert status == 1
+    assert importer.table_name not in importer.client.list_tables()
+    if missing_count == 0:
+        assert (key_lists[0], templates[0]) != (key_lists[1], templates[1])
+        assert_joined(
+            importer, sum(row_counts), *write_manifest(importer, zip(*sides, strict=True))
+        )
+
+
 @pytest.mark.parametrize(
     ("keys", "templates"),
     [
-        (["news", "news_archive", "sport"], ["{}_emb.npy", "{}.parquet"]),
-        (["news", "news_local", "sport"], ["{}_emb.npy", "{}_meta.parquet"]),
-        (["news", "news-local", "sport"], ["vectors/{0}/{0}.npy", "rows/{}.parquet"]),
-        (["news", "news-local", "sport"], ["vectors/{}.npy", "rows/{0}/{0}.parquet"]),
-        (["news", "news_2", "news_3"], ["{}_emb.npy", "{}.parquet"]),
-        (["news", "news2", "news3"], ["{}_emb.npy", "{}.parquet"]),
+        ([7], ["clip_l14.npy", "photos_2024.parquet"]),
+        (["news", "news_archive", "Ústí"], ["{}.npy", "{}.parquet"]),
+        (["train/0", "train/1", "val/0"], ["vectors/{}.npy", "rows/{}.parquet"]),
+        ([0, 2, 10], ["img_emb/img_emb_{}.npy", "metadata/metadata_{:04}.parquet"]),
+        ([1, 2, 3], ["emb-{:05}-of-00003.npy", "train-{:05}-of-00003.parquet"]),
+        ([9, 10, 11], ["shard_{}/vectors.npy", "shard_{}/rows.parquet"]),
+        (["01-31", "02-01"], ["emb_2024-{}.npy", "meta/2024.{}.parquet"]),
     ],
 )
-def test_shards_that_sort_differently_are_joined_by_name(importer, keys, templates, row_counts):
-    for template in templates:
-        write_shards(importer, template, keys, row_counts)
-    assert_joined(importer, row_counts)
-
-
-@pytest.mark.parametrize("stem", ["shard_{}", "shard_{}/data"])
-def test_shards_of_one_name_do_not_count_from_0_and_from_1(importer, stem):
-    write_shards(importer, f"{stem}.npy", [None, 1, 2, 3], [2] * 4)
-    write_shards(importer, f"{stem}.parquet", [0, 1, 2, None], [2] * 4)
-    importer.assert_refused("a shard is missing")
-
-
-def test_empty_shard_does_not_hide_a_gap(importer):
-    row_counts = [2, 2, 2, 2, 0]
-    write_shards(importer, "emb_{}.npy", [0, None, 2, 3, None], row_counts)
-    write_shards(importer, "meta_{}.parquet", [0, 1, None, 3, 4], row_counts)
-    importer.assert_refused("a shard is missing")
+def test_files_with_equal_stems_or_numbers_are_joined(importer, keys, templates):
+    row_counts = range(1, len(keys) + 1)
+    matrices, files = (write_shards(importer, name, keys, row_counts) for name in templates)
+    assert_joined(importer, sum(row_counts), *reversed(matrices), *files)
 
 
 @pytest.mark.parametrize(
     ("matrix_keys", "file_keys", "row_counts"),
-    [
-        ([0, None, 2], [0, 1, 2], [2, 0, 2]),
-        ([0, 1, 2], [None, 1, 2], [0, 2, 2]),
-        ([0, 1, 2], [0, 1, 2], [0, 2, 2]),
-        ([0, 1], [None, 1], [0, 2]),
-        (["news", "news_archive", None], ["news", "news_archive", "sport"], [3, 2, 0]),
-        ([0, 1, 2], [0, 2, 3], [4, 3, 5]),
-        (["animals", "food", "sport"], [0, 2, 3], [4, 3, 5]),
-        ([0, 4, 8], [4, 8, 10], [4, 4, 2]),
-        ([0, 1, 2], [0, 8, 12], [8, 4, 4]),
-        ([5, 6, 7], [6, 7, 8], [4, 4, 2]),
-        ([0, 1, 3], [0, 4, 12], [4, 4, 4]),
-        ([0, 1, 2, 3], ["0_0", "0_1", "1_0", "1_1"], [4] * 4),
-        ([0, 1, 2], ["2024-01-02", "2024-01-03", "2024-01-05"], [4] * 3),
-        ([0, 1, 2], [f"2024-01-02_12-{time}" for time in ["00-10", "01-50", "03-30"]], [4] * 3),
-    ],
+    [([0, None, 2], [0, 1, 2], [2, 0, 2]), ([0, 1], [None, 1], [0, 2]), ([0, 1], [0, 1], [0, 2])],
 )
-def test_complete_shards_are_joined(importer, matrix_keys, file_keys, row_counts):
-    write_shards(importer, "{}_emb.npy", matrix_keys, row_counts)
-    write_shards(importer, "{}.parquet", file_keys, row_counts)
-    assert_joined(importer, row_counts)
-
-
-def test_equal_names_with_different_numbers_of_digits_are_joined(importer):
-    for template in ["{}_768d.npy", "{}_v2.parquet"]:
-        write_shards(importer, template, ["7news", "ap", "getty3"], [2] * 3)
-    assert_joined(importer, [2] * 3)
-
-
-DATE_TEMPLATES = [
-    ("emb/2024-{}.npy", "meta/year=2024/month={0[1]}/part-0.parquet"),
-    ("emb_{}.npy", "meta_2024-{}.parquet"),
-    ("2024/03/emb_{}.npy", "2024/03/{}.parquet"),
-    ("emb_{}.03.2024.npy", "meta_2024-03-{}.parquet"),
-]
-
-
-@pytest.mark.parametrize("templates", DATE_TEMPLATES)
-def test_gap_is_refused_if_only_one_side_has_whole_dates(importer, templates):
-    write_shards(importer, templates[0], ["05", "07", "08"], [2] * 3)
-    write_shards(importer, templates[1], ["05", "06", "08"], [2] * 3)
-    importer.assert_refused("a shard is missing")
-
-
-@pytest.mark.parametrize("templates", DATE_TEMPLATES)
-def test_equal_dates_are_joined_if_only_one_side_has_whole_dates(importer, templates):
-    for template in templates:
-        write_shards(importer, template, ["01", "02", "04", "05"], [2] * 4)
-    assert_joined(importer, [2] * 4)
-
-
-def write_parts(importer, template, keys, row_counts):
-    """Write two files for each key, the first with one row."""
-    names = [template.format(quote(key), index) for key in keys for index in range(2)]
-    part_counts = [count for row_count in row_counts for count in (1, row_count - 1)]
-    write_shards(importer, "{}", names, part_counts)
-
-
-@pytest.mark.parametrize(
-    "templates",
-    [
-        ("{}_emb.npy", "{}/part-{}.parquet"),
-        ("{}.npy", "{}_part{}.parquet"),
-        ("{}_meta.parquet", "{}/{}.npy"),
-    ],
-)
-@pytest.mark.parametrize(
-    "keys",
-    [["news", "news_archive", "sport"], ["news", "news_archive"], ["Brno", "New York", "Ústí"]],
-)
-def test_shards_of_several_files_are_joined_by_name(importer, keys, templates):
-    row_counts = [4, 3, 2][: len(keys)]
-    write_shards(importer, templates[0], keys, row_counts)
-    write_parts(importer, templates[1], keys, row_counts)
-    assert_joined(importer, row_counts)
-
-
-def test_reordered_shards_of_several_files_must_have_equal_row_counts(importer):
-    write_shards(importer, "{}_emb.npy", ["news", "news_archive"], [3, 4])
-    write_parts(importer, "{}/part-{}.parquet", ["news", "news_archive"], [4, 3])
-    importer.assert_refused("has 3 rows, but that of ./news_archive_emb.npy has 4 vectors")
-
-
-def test_gap_in_directories_of_several_files_is_refused(importer):
-    write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
-    write_parts(importer, "shard={}/part-{}.parquet", ["0", "1"], [3, 3])
-    importer.assert_refused("a shard is missing")
-
-
-@pytest.mark.parametrize(
-    ("vector_counts", "row_counts"), [([4, 4], [0, 2, 6]), ([3, 3, 3], [3, 0, 3, 3])]
-)
-def test_differently_divided_sides_may_have_an_empty_file(importer, vector_counts, row_counts):
-    write_shards(importer, "emb_{}.npy", range(len(vector_counts)), vector_counts)
-    write_shards(importer, "part-{}.parquet", range(len(row_counts)), row_counts)
-    assert_joined(importer, row_counts)
-
-
-def test_first_and_last_shard_of_one_group_may_not_be_missing(importer):
-    write_shards(importer, "emb_{}.npy", ["train_1", "train_2", "train_3", "val_0"], [2] * 4)
-    write_shards(importer, "meta_{}.parquet", ["train_0", "train_1", "train_2", "val_0"], [2] * 4)
-    importer.assert_refused("a shard is missing")
-
-
-def test_gap_in_shards_of_several_files_is_refused(importer):
-    write_shards(importer, "emb_{}.npy", [0, 2], [3, 3])
-    write_parts(importer, "meta_{}_{}.parquet", ["0", "1"], [3, 3])
-    importer.assert_refused("a shard is missing")
-
-
-def test_unnumbered_first_shard_stays_first_beside_numbered_directories(importer):
-    write_shards(importer, "emb{}.npy", ["", "_1", "_2"], [4] * 3)
-    write_parts(importer, "meta/batch={}/part-{}.parquet", ["1", "2", "3"], [4] * 3)
-    assert_joined(importer, [4] * 3)
-
-
-def test_shards_of_two_partition_columns_are_joined_by_name(importer):
-    write_shards(importer, "emb/{}.npy", ["at_Wien", "cz_Brno", "cz_Ústí"], [3] * 3)
-    keys = ["at/city=Wien", "cz/city=Brno", f"cz/city={quote('Ústí')}"]
-    names = [f"{key}/part-{index}" for key in keys for index in range(2)]
-    write_shards(importer, "meta/country={}.parquet", names, [1, 2] * 3)
-    assert_joined(importer, [3] * 3)
-
-
-def test_gap_beside_directories_of_unequal_sizes_is_refused(importer):
-    write_shards(importer, "emb_{}.npy", [0, 2, 3], [8, 5, 8])
-    write_parts(importer, "shard={}/part-{}.parquet", ["0", "1", "2"], [8, 8, 5])
-    importer.assert_refused("a shard is missing")
-
-
-def test_indexes_beside_consecutive_days_are_joined(importer):
-    write_shards(importer, "dinov2_{}.npy", range(1, 6), [2] * 5)
-    write_shards(importer, "meta_2024-02-0{}.parquet", range(5, 10), [2] * 5)
-    assert_joined(importer, [2] * 5)
-
-
-def test_count_of_shards_is_not_taken_for_a_month(importer):
-    write_shards(importer, "emb-0000{}-of-00003.npy", range(1, 4), [2] * 3)
-    write_shards(importer, "meta_2024-03-0{}.parquet", range(4, 7), [2] * 3)
-    assert_joined(importer, [2] * 3)
-
-
-@pytest.mark.parametrize("keys", [["Brno", "Mexico City", "Ústí"], ["C", "C#", "C++"]])
-def test_keys_with_several_files_on_both_sides_are_joined_by_name(importer, keys):
-    names = [f"{key}_part{index}" for key in keys for index in range(3)]
-    write_shards(importer, "emb/{}.npy", names, [1] * 9)
-    write_parts(importer, "meta/city={}/part-{}.parquet", keys, [3] * 3)
-    assert_joined(importer, [3] * 3)
-
-
-@pytest.mark.parametrize("null_key", ["None", "null", "nan"])
-def test_null_partition_is_joined_by_name(importer, null_key):
-    write_shards(importer, "emb/{}.npy", ["Zoo", "art", null_key], [3] * 3)
-    write_parts(importer, "meta/tag={}/part-{}.parquet", ["Zoo", "art", NULL_PARTITION], [3] * 3)
-    assert_joined(importer, [3] * 3)
+def test_shard_without_rows_needs_no_partner(importer, matrix_keys, file_keys, row_counts):
+    write_shards(importer, "emb_{}.npy", matrix_keys, row_counts)
+    write_shards(importer, "meta_{}.parquet", file_keys, row_counts)
+    assert_joined(importer, sum(row_counts))
 
 
 @pytest.mark.parametrize(
     ("matrix_keys", "file_keys"),
     [
-        (["art", "food", "unknown"], ["art", "food", NULL_PARTITION]),
-        (["2023", "2024", "0"], ["2023", "2024", NULL_PARTITION]),
-        (["30.01.2024", "31.01.2024", "01.02.2024"], ["2024-01-30", "2024-01-31", "2024-02-01"]),
-        (["Wien_at", "Brno_cz", "Praha_cz"], ["at_Wien", "cz_Brno", "cz_Praha"]),
+        ([0, 1, 2], [0, 1, 3]),
+        ([1, 2, 3], [0, 1, 2]),
+        ([0, 1], [0, 5]),
+        ([0, 1, 2], ["2024-01-02", "2024-01-03", "2024-01-05"]),
+        ([0, 1, 2], ["animals", "food", "sport"]),
+        (["30.01.2024", "31.01.2024"], ["2024-01-30", "2024-01-31"]),
+        (["train_0", "val_1"], ["train_1", "val_0"]),
     ],
 )
-def test_keys_in_another_order_that_do_not_pair_are_refused(importer, matrix_keys, file_keys):
-    write_shards(importer, "emb/{}.npy", matrix_keys, [3] * 3)
-    write_parts(importer, "meta/key={}/part-{}.parquet", file_keys, [3] * 3)
-    importer.assert_refused("renamed to the same stem")
+def test_files_with_other_names_need_a_manifest(importer, matrix_keys, file_keys):
+    row_counts = [2] * len(matrix_keys)
+    matrices = write_shards(importer, "emb_{}.npy", matrix_keys, row_counts)
+    files = write_shards(importer, "meta_{}.parquet", file_keys, row_counts)
+    importer.assert_refused("with its stem or its numbers; add the missing file")
+    arguments = write_manifest(importer, zip(matrices, files, strict=True))
+    assert_joined(importer, sum(row_counts), *arguments)
 
 
-def test_indexes_beside_directories_with_permuted_row_counts_are_refused(importer):
-    write_shards(importer, "emb_{}.npy", range(3), [2, 3, 4])
-    write_parts(importer, "city={}/part-{}.parquet", ["Brno", "Praha", "Ústí"], [2, 3, 4])
-    importer.assert_refused("another row count")
+def test_two_files_with_one_stem_are_refused(importer):
+    write_shards(importer, "{}.npy", ["news", "sport"], [2, 1])
+    write_shards(importer, "{}", ["news.parquet", "news.pq", "sport.parquet"], [1, 1, 1])
+    importer.assert_refused("have the same stem")
 
 
-def test_part_numbers_that_repeat_in_each_directory_are_no_keys(importer):
-    write_shards(importer, "emb_{}.npy", range(2), [2, 2])
-    write_parts(importer, "city={}/part-{}.parquet", ["Brno", "Praha"], [2, 2])
-    assert_joined(importer, [2, 2])
+def test_manifest_joins_one_matrix_with_a_directory_in_numeric_order(importer):
+    write_shards(importer, "{}.npy", ["all"], [12])
+    write_shards(importer, "rows/part-{}.parquet", range(12), [1] * 12)
+    importer.assert_refused("--manifest FILE")
+    assert_joined(importer, 12, *write_manifest(importer, [["all.npy", "rows"]]))
 
 
-def test_gap_in_the_second_word_of_a_key_is_refused(importer):
-    write_shards(importer, "emb/{}.npy", ["at_Graz", "cz_Brno", "de_Bonn"], [2] * 3)
-    write_shards(importer, "meta/{}.parquet", ["at_Wien", "cz_Brno", "de_Bonn"], [2] * 3)
-    importer.assert_refused("a shard is missing")
+def test_manifest_joins_a_partition_tree(importer):
+    write_shards(importer, "emb/{}.npy", ["cz_Ústí", "at_Wien_0", "at_Wien_1"], [3, 2, 2])
+    names = [f"country={key}/part-{index}" for key in ["cz", "at"] for index in range(2)]
+    write_shards(importer, "meta/{}.parquet", names, [1, 2, 3, 1])
+    lines = [
+        ["emb/cz_Ústí.npy", "meta/country=cz"],
+        ["meta/country=at/", "emb/at_Wien_0.npy", "./emb/at_Wien_1.npy"],
+    ]
+    assert_joined(importer, 7, *write_manifest(importer, lines))
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected_message"),
+    [
+        ([["a.npy", "rows/x.parquet"]], "no line lists ./b.npy"),
+        ([["a.npy", "rows/y.parquet"], ["b.npy", "rows/x.parquet"]], "line 1 of the manifest"),
+        ([["a.npy", "rows/x.parquet"], ["a.npy", "rows/y.parquet"]], "a.npy is listed twice"),
+        ([["a.npy", "b.npy", "rows"]], "line 1: 'rows': the files of this directory have no order"),
+        ([["matrix", "rows"]], "line 1: 'matrix': No such file"),
+        ([["manifest.csv"]], "not among the input files"),
+    ],
+)
+def test_wrong_manifest_is_refused(importer, lines, expected_message):
+    write_shards(importer, "{}.npy", "ab", [1, 2])
+    write_shards(importer, "rows/{}.parquet", "xy", [1, 2])
+    importer.assert_refused(expected_message, *write_manifest(importer, lines))
+
+
+@pytest.mark.parametrize("keys", [range(12), range(1, 13), range(0, 24, 2), "abcdefghijkl"])
+def test_generated_ids_follow_indexes_row_offsets_or_names(importer, keys):
+    names = write_shards(importer, "emb_{}.npy", keys, [2] * 12)
+    assert_joined(importer, 24, *sorted(names))
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_message"),
+    [
+        ([0, 1, 3], "missing between ./emb_1.npy and ./emb_3.npy"),
+        ([0, 2, 6], "missing between ./emb_2.npy and ./emb_6.npy"),
+        ([2, 3, 4], "numbered from 2"),
+        (["0_0", "0_1", "1_1"], "more than one number"),
+        (["09", "0a", "10"], "more than one number"),
+    ],
+)
+def test_missing_matrix_does_not_shift_generated_ids(importer, keys, expected_message):
+    names = write_shards(importer, "emb_{}.npy", keys, [2] * 3)
+    importer.assert_refused(expected_message)
+    assert_joined(importer, 6, *write_manifest(importer, zip(names)))
+
+
+def test_missing_pair_does_not_shift_generated_ids(importer):
+    write_shards(importer, "emb_{}.npy", [0, 1, None, 3], [1] * 4)
+    write_shards(importer, "meta_{}.parquet", [0, 1, None, 3], [1] * 4, has_ids=False)
+    importer.assert_refused("a file is missing between", ".", "--first-id=0")

@@ -309,17 +309,65 @@ def test_ordinary_fractions_beside_an_integer_need_no_option(importer, fees):
     assert importer.import_rows()["fee"].to_pylist() == list(map(float, fees))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="standard CSV has these bytes for 5 and pier"
+@pytest.mark.parametrize("marker", ["n/a", "NA", "NULL", "#N/A", "None", r"\N", '"NA"'])
+@pytest.mark.parametrize(
+    ("text", "expected"), [("40", 40), ("true", True), ("2024-02-29", datetime.date(2024, 2, 29))]
 )
-@pytest.mark.parametrize(("cell", "intended_value"), [("5.000", 5000), ('"pier"', '"pier"')])
-def test_nonstandard_cell_is_stored_as_intended_or_refused(importer, cell, intended_value):
-    write_fees(importer, [cell])
-    command = [BINARY_PATH, "import", importer.table_name, importer.directory]
-    if subprocess.call(command, env=importer.environment) != 1:
-        values = importer.client.open_table(importer.table_name).scan().to_arrow()["fee"]
-        if values.to_pylist() != [intended_value]:
-            pytest.fail(f"{cell} is stored as {values[0]}")
+def test_null_marker_does_not_make_a_column_text(importer, marker, text, expected):
+    write_fees(importer, [text, marker])
+    assert importer.import_rows()["fee"].to_pylist() == [expected, None]
+
+
+@pytest.mark.parametrize("text", ["unknown", "-", "$5", '"1,250"'])
+def test_column_of_mostly_numbers_is_not_inferred_as_text(importer, text):
+    write_fees(importer, ["40", "120", text])
+    importer.assert_refused(f"are numbers, but '{text.strip(chr(34))}' is not a number")
+    fees = importer.import_rows(".", "--column=fee=Utf8")["fee"]
+    assert fees.to_pylist() == ["40", "120", text.strip('"')]
+
+
+def test_codes_with_a_leading_zero_are_text(importer):
+    write_fees(importer, ["90210", "10001", "02134"])
+    assert importer.import_rows()["fee"].to_pylist() == ["90210", "10001", "02134"]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ([], ["pier", None, r"\N", "NA", "NULL"]),
+        (["--null-markers=null"], ["pier", None, r"\N", None, "NULL"]),
+        (["--null-markers=text"], ["pier", r"\N", r"\N", "NA", "NULL"]),
+    ],
+)
+def test_null_markers_in_a_text_column(importer, options, expected):
+    write_fees(importer, ["pier", r"\N", r'"\N"', "NA", '"NULL"'])
+    assert importer.import_rows(".", *options)["fee"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected_message", "expected"),
+    [
+        (["pier", "NULL"], "line 3: column 'fee': the unquoted cell NULL", ["pier", None]),
+        ([r"a\tb", r"\N"], "line 2: column 'fee': the file has \\N", [r"a\tb", None]),
+    ],
+)
+def test_text_of_a_database_with_two_readings_is_refused(
+    importer, cells, expected_message, expected
+):
+    write_fees(importer, cells)
+    importer.assert_refused(expected_message)
+    assert importer.import_rows(".", "--null-markers=null")["fee"].to_pylist() == expected
+
+
+def test_header_of_a_new_table_may_have_an_upper_case_id(importer):
+    importer.write_text("rows.csv", 'ID,embedding\n7,"[1,7]"\n')
+    assert importer.import_rows().to_pylist() == create_rows([7]).to_pylist()
+
+
+def test_error_in_a_csv_cell_names_its_line_and_column(importer):
+    write_fees(importer, ["40", "free"])
+    message = importer.run_command("import", "fees", ".", "--column=fee=Int64", expected_status=1)
+    assert """rows.csv: line 3: column 'fee': "free" is not a value of type Int64""" in message
 
 
 def test_feed_that_is_truncated_during_a_merge_is_an_error(importer):

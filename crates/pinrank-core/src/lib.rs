@@ -30,6 +30,7 @@ pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
     KeyPredicate, Predicate,
 };
+pub use scalar::is_utc_zone;
 pub use schema::{
     MAX_DIMENSION, TableSchema, copy_pandas_type, get_pandas_type, restore_struct_nulls,
 };

@@ -13,6 +13,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 
 pub(crate) use self::number::{compute_float_key, locate_float, parse_decimal, round_to_float};
 use self::number::{is_float_key, locate_among_floats, locate_decimal};
+pub use self::temporal::is_utc_zone;
 pub(crate) use self::temporal::{format_instant, format_time_of_day};
 use self::temporal::{locate_instant, locate_time_of_day};
 use crate::{Error, Result};

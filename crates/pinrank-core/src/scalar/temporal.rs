@@ -13,6 +13,15 @@ const HOUR_NANOSECONDS: i128 = 3600 * SECOND_NANOSECONDS;
 const CYCLE_YEARS: i128 = 400;
 const CYCLE_NANOSECONDS: i128 = 146_097 * DAY_NANOSECONDS;
 
+/// Returns whether `zone`, a name or an offset, has the offset 0 at all times.
+pub fn is_utc_zone(zone: &str) -> bool {
+    match zone.strip_prefix(['+', '-']) {
+        Some(offset) => offset.bytes().all(|byte| matches!(byte, b'0' | b':')),
+        None => ["UTC", "GMT", "UCT", "Universal", "Zulu", "Z"]
+            .contains(&zone.trim_start_matches("Etc/")),
+    }
+}
+
 /// Locates a date or a timestamp among the nanoseconds since the Unix epoch.
 pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
     if !text.is_ascii() {

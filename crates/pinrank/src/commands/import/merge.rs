@@ -38,7 +38,7 @@ pub struct MergeCommand {
 
 impl MergeCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let mut splits = block_in_place(|| open_splits(&self.paths, 0, self.text_options))?;
+        let mut splits = block_in_place(|| open_splits(&self.paths, 0, None, self.text_options))?;
         ensure!(
             !splits.iter().any(|split| split.file.is_matrix()),
             "a .npy file has no IDs, so it cannot be merged"

@@ -57,6 +57,10 @@ pub struct ImportCommand {
     /// The ID of the first row of the .npy files [default: 0, for an empty table]
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     first_id: Option<i64>,
+    /// A CSV file without a header. Each line lists files or directories, whose rows get the
+    /// vectors of its .npy files in that order
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
     /// The number of chunks that are being read or committed at a time
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u16).range(1..=256))]
     jobs: u16,
@@ -92,7 +96,9 @@ pub struct ImportCommand {
 impl ImportCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let first_id = self.first_id.unwrap_or(0);
-        let mut splits = block_in_place(|| open_splits(&self.paths, first_id, self.text_options))?;
+        let mut splits = block_in_place(|| {
+            open_splits(&self.paths, first_id, self.manifest.as_deref(), self.text_options)
+        })?;
         let blob_loader = BlobLoader::open(&self.blob_options)?;
         let client = options.connect().await?;
         let target = Target::find(
@@ -106,6 +112,7 @@ impl ImportCommand {
         let inspection = target.create_inspection(&splits);
         let survey =
             Survey::run(splits, inspection, target.get_matrix_column(), self.jobs.into()).await?;
+        survey.check_generated_ids(self.first_id.is_some())?;
         if !self.allow_partial {
             survey.check_exports()?;
         }
@@ -132,8 +139,7 @@ impl ImportCommand {
             }
         };
         let mut value_options = self.blob_options.list_arguments()?;
-        value_options
-            .extend(self.text_options.keeps_whitespace().then(|| "--whitespace=keep".into()));
+        value_options.extend(self.text_options.list_value_arguments());
         let progress = ProgressFile::open(
             &progress_path,
             description.table_id,

@@ -8,17 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
-use itertools::{Itertools, izip};
-use percent_encoding::percent_decode_str;
+use itertools::Itertools;
 use rayon::prelude::*;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
 use crate::commands::input::{
-    Division, Format, InputFile, Inspection, PartitionColumn, PartitionSource, Split, SplitSummary,
-    ValueStatistics, check_numeric_order, check_shard_groups, check_shard_keys,
-    check_shard_numbers, have_consecutive_numbers, list_divisions, order_matrices_by_key,
-    split_numbers,
+    Format, InputFile, Inspection, PartitionColumn, PartitionSource, Shard, Split, SplitSummary,
+    ValueStatistics, check_generated_ids, order_matrices,
 };
 use crate::commands::output::{create_progress_bar, print_message};
 
@@ -94,11 +91,7 @@ impl Survey {
         if is_joined {
             survey.matrix_splits =
                 survey.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
-        }
-        survey.check_file_order()?;
-        if is_joined {
-            survey.sort_matrices();
-            survey.check_join(matrix_column)?;
+            survey.join_matrices(matrix_column)?;
         }
         Ok(survey)
     }
@@ -179,44 +172,13 @@ impl Survey {
         Ok(())
     }
 
-    /// Fails if rows get their IDs or vectors from an order of files that is not numeric.
-    fn check_file_order(&self) -> Result<()> {
-        let files =
-            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
-        let [matrices, others] = [true, false].map(|is_matrix| {
-            let files = files.clone().filter(|file| file.is_matrix() == is_matrix);
-            files.map(|file| file.listed_path.clone()).dedup().collect_vec()
-        });
-        // Shards with IDs may have any order, if each is joined with the matrix of its own number.
-        let numbers = [&matrices, &others]
-            .map(|paths| paths.iter().map(|path| split_numbers(path).1).collect_vec());
-        if !self.has_generated_ids && numbers[0] == numbers[1] {
-            return Ok(());
-        }
-        check_numeric_order(&matrices)?;
-        if !self.matrix_splits.is_empty() {
-            check_numeric_order(&others)?;
-        }
-        Ok(())
-    }
-
-    /// Returns the splits of each matrix and of each joined file. Files without rows are omitted if
-    /// the sides differ in length, because often only one side's writer saves an empty shard.
-    fn list_shards(&self) -> [Vec<&[CountedSplit]>; 2] {
-        let mut sides =
-            [&self.matrix_splits, &self.splits].map(|splits| group_by_file(splits).collect_vec());
-        if sides[0].len() != sides[1].len() {
-            sides.iter_mut().for_each(|shards| shards.retain(|shard| sum_row_counts(shard) > 0));
-        }
-        sides
-    }
-
-    /// Gives the matrices the order of the joined files, if their names pair them.
-    fn sort_matrices(&mut self) {
-        let [matrices, files] = self.list_shards();
-        let order = order_matrices_by_key(&divide_side(&matrices), &divide_side(&files));
-        let Some(order) = order.filter(|order| !order.is_sorted()) else { return };
-        print_message("The .npy files are joined by name, because their order differs.");
+    /// Gives the matrices the order of the files that they are joined with.
+    fn join_matrices(&mut self, matrix_column: &str) -> Result<()> {
+        let [matrices, files] = [list_shards(&self.matrix_splits), list_shards(&self.splits)];
+        let order = order_matrices(&matrices, &files).with_context(|| {
+            format!("cannot join the .npy files with the rows that lack column '{matrix_column}'")
+        })?;
+        let matrices = group_by_file(&self.matrix_splits).collect_vec();
         let (mut splits, mut preceding_row_count) = (Vec::new(), 0);
         for matrix in order.into_iter().map(|index| matrices[index]) {
             splits.extend(
@@ -225,43 +187,17 @@ impl Survey {
             preceding_row_count += sum_row_counts(matrix);
         }
         self.matrix_splits = splits;
-    }
-
-    /// Returns whether the sides differ in their numbers of files, including empty ones, and neither
-    /// has a gap.
-    fn is_divided_differently(&self) -> bool {
-        let [matrices, files] = [&self.matrix_splits, &self.splits]
-            .map(|splits| list_paths(&group_by_file(splits).collect_vec()));
-        matrices.len() != files.len() && have_consecutive_numbers(&matrices, &files)
-    }
-
-    /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
-    fn check_join(&self, matrix_column: &str) -> Result<()> {
-        let [matrices, files] = self.list_shards();
-        if matrices.len() == files.len() && !self.is_divided_differently() {
-            let row_counts = files.iter().map(|file| sum_row_counts(file)).collect_vec();
-            for (matrix, file, &row_count) in izip!(&matrices, &files, &row_counts) {
-                let vector_count = sum_row_counts(matrix);
-                let [matrix, file] = [matrix, file].map(|shard| shard[0].split.file.path.display());
-                ensure!(
-                    vector_count == row_count,
-                    "{file} has {row_count} rows without a column '{matrix_column}', but {matrix} has {vector_count} vectors for them"
-                );
-            }
-            check_shard_numbers(&list_paths(&matrices), &list_paths(&files), &row_counts)?;
-        }
-        let vector_count = sum_row_counts(&self.matrix_splits);
-        ensure!(
-            vector_count == self.count_rows(),
-            "the input has {} rows without a column '{matrix_column}', but the .npy files have {vector_count} vectors for them",
-            self.count_rows()
-        );
-        let (matrix_divisions, file_divisions) = (divide_side(&matrices), divide_side(&files));
-        check_shard_keys(&matrix_divisions, &file_divisions)?;
-        if matrices.len() != files.len() {
-            check_shard_groups(&matrix_divisions, &file_divisions)?;
-        }
         Ok(())
+    }
+
+    /// Fails if a missing file could shift the generated IDs of the later ones.
+    pub fn check_generated_ids(&self, has_first_id: bool) -> Result<()> {
+        if !self.has_generated_ids {
+            return Ok(());
+        }
+        let mut shards = list_shards(&self.splits);
+        shards.retain(|shard| shard.is_matrix || !self.matrix_splits.is_empty());
+        check_generated_ids(&shards, has_first_id)
     }
 
     /// Fails if a value of a text file has two readings in its type among `text_fields`, or that of a
@@ -373,12 +309,7 @@ fn sum_row_counts(splits: &[CountedSplit]) -> u64 {
     splits.iter().map(|split| split.rows.end - split.rows.start).sum()
 }
 
-fn divide_side(files: &[&[CountedSplit]]) -> Vec<Division> {
-    list_divisions(izip!(list_paths(files), files.iter().map(|file| sum_row_counts(file))))
-}
-
-/// Decodes the paths, because writers of partitions percent-encode their keys.
-fn list_paths(shards: &[&[CountedSplit]]) -> Vec<PathBuf> {
-    let names = shards.iter().map(|splits| splits[0].split.file.listed_path.to_string_lossy());
-    names.map(|name| percent_decode_str(&name).decode_utf8_lossy().into_owned().into()).collect()
+fn list_shards(splits: &[CountedSplit]) -> Vec<Shard<'_>> {
+    let files = group_by_file(splits);
+    files.map(|splits| Shard::new(&splits[0].split.file, sum_row_counts(splits))).collect()
 }

@@ -125,7 +125,7 @@ pub(super) struct Target {
 
 impl Target {
     /// Completes `options` from the existing table, or else from the metadata of an export.
-    /// The CSV headers of `splits` get the case of an existing table's columns.
+    /// The CSV headers of `splits` get the case of an existing table's columns, or of a new one's ID column.
     pub async fn find(
         client: &Client,
         name: &str,
@@ -164,6 +164,9 @@ impl Target {
             match_headers(splits, &names.unique().collect_vec());
         } else if let Some(export) = splits.iter().find_map(|split| split.file.export.as_ref()) {
             options.apply_defaults(export.definition.clone());
+        } else {
+            let id_column = options.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
+            match_headers(splits, &[id_column]);
         }
         for Split { file, .. } in splits {
             options.check_export(file).map_err(|error| file.locate_error(error))?;

@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 
 use super::inference::Members;
 use super::json_types::parse_id;
+use super::null_markers::{MarkerExamples, NullMarkers};
 
 #[derive(Args, Clone, Copy, Default)]
 #[command(next_help_heading = "Options for ambiguous text")]
@@ -23,12 +24,21 @@ pub struct TextOptions {
     /// Accept a quoted CSV cell whose lines could also be separate rows
     #[arg(long)]
     pub(super) multiline_cells: bool,
+    /// How to read unquoted CSV cells such as NULL, NA and \N [default: null, but in a text column
+    /// only \N is null, and NULL is refused]
+    #[arg(long, value_name = "MODE")]
+    pub(super) null_markers: Option<NullMarkers>,
 }
 
 impl TextOptions {
-    /// The other options decide only whether a file is accepted, not its values.
-    pub fn keeps_whitespace(self) -> bool {
-        self.whitespace == Some(Whitespace::Keep)
+    /// Returns the options that change values. The others decide only whether a file is accepted.
+    pub fn list_value_arguments(self) -> Vec<String> {
+        let arguments = [
+            ("--whitespace=keep", self.whitespace == Some(Whitespace::Keep)),
+            ("--null-markers=null", self.null_markers == Some(NullMarkers::Null)),
+            ("--null-markers=text", self.null_markers == Some(NullMarkers::Text)),
+        ];
+        arguments.into_iter().filter(|(_, is_set)| *is_set).map(|(text, _)| text.into()).collect()
     }
 }
 
@@ -39,7 +49,7 @@ pub(super) enum Whitespace {
 }
 
 /// The offset of a row in its file, and one of its values.
-type Example = (usize, String);
+pub(super) type Example = (usize, String);
 
 /// The first ambiguous values of one column in one file.
 #[derive(Clone, Default)]
@@ -54,6 +64,7 @@ pub(super) struct Ambiguities {
     has_decimal_point: bool,
     /// An unquoted cell that starts or ends with whitespace.
     padded_cell: Option<Example>,
+    pub markers: MarkerExamples,
 }
 
 impl Ambiguities {
@@ -83,6 +94,7 @@ impl Ambiguities {
         self.padded_cell = self.padded_cell.take().or_else(|| later.padded_cell.clone());
         self.zero_padded_number =
             self.zero_padded_number.take().or_else(|| later.zero_padded_number.clone());
+        self.markers.merge(&later.markers);
         self.has_short_integer |= later.has_short_integer;
         self.has_decimal_point |= later.has_decimal_point;
     }

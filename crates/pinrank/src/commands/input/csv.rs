@@ -1,6 +1,6 @@
-//! CSV input: UTF-8 with a header row. An empty cell is null.
+//! CSV input: UTF-8 with a header row. An empty cell is null, and so are the
+//! [markers](super::null_markers) that programs write for a missing value.
 
-use std::fs::File;
 use std::io::Cursor;
 use std::ops::Range;
 
@@ -9,11 +9,12 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, Field, Fields};
 use bytes::Bytes;
 use csv::{ByteRecord, Reader, ReaderBuilder};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::ambiguity::{TextOptions, Whitespace, check_rows_not_joined, parse_unambiguous_id};
+use super::null_markers::{is_null_cell, is_text_type};
 use super::text::{BYTE_ORDER_MARK, decode_rows, encode_object, locate_error};
-use super::{Batches, Inspection, Layout, SPLIT_BYTES, SplitSummary, map_file};
+use super::{Batches, Inspection, Layout, SPLIT_BYTES, SplitSummary};
 
 /// Of delimiters that are equally frequent in the header, the last one is used.
 const DELIMITERS: [u8; 4] = [b'|', b';', b'\t', b','];
@@ -34,13 +35,12 @@ struct RecordReader {
 struct Record<'a> {
     offset: usize,
     cells: Vec<&'a str>,
-    /// The unquoted cells with surrounding whitespace that is neither trimmed nor to be kept.
-    padded_indexes: Vec<usize>,
+    /// Whether each cell is quoted. A quoted cell of a text column has one reading.
+    is_quoted: Vec<bool>,
 }
 
 impl RecordReader {
-    fn open(file: &File, range: Option<Range<u64>>, options: TextOptions) -> Result<Self> {
-        let bytes = map_file(file)?;
+    fn open(bytes: Buffer, range: Option<Range<u64>>, options: TextOptions) -> Self {
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
         let (declared_delimiter, text) = split_delimiter_line(text);
         let header =
@@ -64,14 +64,7 @@ impl RecordReader {
             .flexible(true)
             .delimiter(delimiter)
             .from_reader(Cursor::new(Bytes::from(bytes.clone()).slice(range.clone())));
-        Ok(Self {
-            bytes,
-            reader,
-            start: range.start,
-            record: ByteRecord::new(),
-            delimiter,
-            whitespace,
-        })
+        Self { bytes, reader, start: range.start, record: ByteRecord::new(), delimiter, whitespace }
     }
 
     fn get_offset(&self) -> usize {
@@ -100,12 +93,13 @@ impl RecordReader {
     /// Checks and decodes the record that was just read from `offset`.
     fn parse_record(&self, offset: usize) -> Result<Record<'_>> {
         let mut text = &self.bytes[offset..self.get_offset()];
-        let mut record = Record { offset, cells: Vec::new(), padded_indexes: Vec::new() };
+        let mut record = Record { offset, cells: Vec::new(), is_quoted: Vec::new() };
         for (index, bytes) in self.record.iter().enumerate() {
             let mut cell = str::from_utf8(bytes)
                 .map_err(|_| anyhow!("the text is not UTF-8; save the file as CSV UTF-8"))?;
             let mut length = cell.len();
-            if text.starts_with(b"\"") {
+            let is_quoted = text.starts_with(b"\"");
+            if is_quoted {
                 // The parser accepts any quoting: an unclosed quote makes one cell of all later rows.
                 let expected = format!("\"{}\"", cell.replace('"', "\"\""));
                 ensure!(
@@ -121,11 +115,11 @@ impl RecordReader {
                     "cell {} has whitespace before its opening quote; remove that whitespace",
                     index + 1
                 );
-                match self.whitespace {
-                    Some(_) => cell = cell.trim(),
-                    None => record.padded_indexes.push(index),
+                if self.whitespace.is_some() {
+                    cell = cell.trim();
                 }
             }
+            record.is_quoted.push(is_quoted);
             record.cells.push(cell);
             text = text.get(length + 1..).unwrap_or_default();
         }
@@ -146,8 +140,8 @@ fn split_delimiter_line(text: &[u8]) -> (Option<u8>, &[u8]) {
 }
 
 /// Reads the header, and divides the file between records, which may contain line breaks.
-pub(super) fn read_layout(file: &File) -> Result<Layout> {
-    let mut reader = RecordReader::open(file, None, TextOptions::default())?;
+pub(super) fn read_layout(bytes: Buffer) -> Result<Layout> {
+    let mut reader = RecordReader::open(bytes, None, TextOptions::default());
     let fields = reader
         .read_record(|record| parse_header(record.cells))?
         .context("the file has no header row")?;
@@ -167,8 +161,8 @@ pub(super) fn read_layout(file: &File) -> Result<Layout> {
 }
 
 /// Locales with a decimal comma separate cells by another character.
-pub(super) fn allows_decimal_comma(file: &File) -> Result<bool> {
-    Ok(RecordReader::open(file, None, TextOptions::default())?.delimiter != b',')
+pub(super) fn allows_decimal_comma(bytes: Buffer) -> bool {
+    RecordReader::open(bytes, None, TextOptions::default()).delimiter != b','
 }
 
 fn parse_header(names: Vec<&str>) -> Result<Fields> {
@@ -197,34 +191,39 @@ fn check_cell_count(cells: &[&str], header: &Fields) -> Result<()> {
 
 /// `fields` are the columns of the header, with their types.
 pub(super) fn read_batches(
-    file: &File,
+    bytes: Buffer,
     range: Range<u64>,
     fields: Fields,
     options: TextOptions,
 ) -> Result<Batches> {
-    let mut reader = RecordReader::open(file, Some(range), options)?;
+    let mut reader = RecordReader::open(bytes, Some(range), options);
     Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
-        reader.read_record(|Record { offset, cells, .. }| {
-            let cells = cells.into_iter().map(|cell| (!cell.is_empty()).then_some(cell));
-            Ok((offset, encode_object(fields.iter().map(AsRef::as_ref).zip(cells))?))
+        reader.read_record(|Record { offset, cells, is_quoted }| {
+            let cells = izip!(&fields, cells, is_quoted).map(|(field, cell, is_quoted)| {
+                let is_text = is_text_type(field.data_type());
+                let is_null = is_null_cell(cell, is_quoted, is_text, options.null_markers);
+                (field.as_ref(), (!is_null).then_some(cell))
+            });
+            Ok((offset, encode_object(cells)?))
         })
     }))
 }
 
 pub(super) fn inspect_rows(
-    file: &File,
+    bytes: Buffer,
     range: Range<u64>,
     header: &Fields,
     options: TextOptions,
     inspection: &Inspection,
 ) -> Result<SplitSummary> {
     let (mut reader, mut summary) =
-        (RecordReader::open(file, Some(range), options)?, SplitSummary::default());
+        (RecordReader::open(bytes, Some(range), options), SplitSummary::default());
     let (id_index, delimiter) = (inspection.find_id_column(header)?, reader.delimiter);
+    let refuses_padding = reader.whitespace.is_none();
     for field in header {
         summary.columns.add_member(field.name())?;
     }
-    let mut inspect_cells = |Record { offset, cells, padded_indexes }: Record| {
+    let mut inspect_cells = |Record { offset, cells, is_quoted }: Record| {
         check_cell_count(&cells, header)?;
         // Without IDs, joined rows differ in number from their vectors.
         if let Some(index) = id_index {
@@ -236,11 +235,18 @@ pub(super) fn inspect_rows(
                     .with_context(|| format!("column '{}'", inspection.id_column))?,
             );
         }
-        for (index, (field, cell)) in header.iter().zip(cells).enumerate() {
+        for (field, cell, is_quoted) in izip!(header, cells, is_quoted) {
             let column = summary.columns.add_member(field.name())?;
             column.ambiguities.add_value(offset, cell);
-            if padded_indexes.contains(&index) {
+            if !is_quoted && refuses_padding && cell.trim() != cell {
                 column.ambiguities.add_padded_cell(offset, cell);
+            }
+            if options.null_markers.is_none() {
+                column.ambiguities.markers.add_cell(offset, cell, is_quoted);
+            }
+            // A marker does not decide whether its column is text.
+            if is_null_cell(cell, is_quoted, false, options.null_markers) {
+                continue;
             }
             inspection.check_nested_value(field.name(), cell, options)?;
             if !inspection.typed_columns.contains_key(field.name()) {

@@ -64,6 +64,8 @@ enum Kind {
     Nanoseconds,
     /// A date that is not in ISO 8601 format, such as 01/02/2024.
     OtherDate,
+    /// Digits with a leading zero, such as 007. They show that the column holds codes.
+    Code,
     NotTemporal,
 }
 
@@ -190,6 +192,9 @@ impl ValueStatistics {
         self.add_kind(Kind::String, text);
         let trimmed = if self.is_untyped { text.trim() } else { text };
         let kind = classify_time(trimmed);
+        if trimmed.starts_with('0') && trimmed.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.add_kind(Kind::Code, text);
+        }
         self.add_kind(kind, text);
         if matches!(kind, Kind::LocalTime | Kind::ZonedTime)
             && let Some((_, fraction)) = text.split_once('.')
@@ -281,11 +286,22 @@ impl ValueStatistics {
         }
     }
 
-    /// A filter would compare times that are stored as text by their characters. So a column that
-    /// consists mostly of times must be temporal, or be declared as text.
+    /// A filter would compare numbers and times that are stored as text by their characters. So a
+    /// column that consists mostly of those must have their type, or be declared as text.
     fn infer_string_type(&self) -> Result<DataType> {
         let count_values =
             |kinds: &[Kind]| kinds.iter().map(|&kind| self.kinds[kind as usize].0).sum::<u64>();
+        if 2 * count_values(&[Kind::Number]) > count_values(&JSON_TYPES)
+            && count_values(&[Kind::Code]) == 0
+            && let Some(text) = [Kind::String, Kind::Boolean, Kind::List]
+                .into_iter()
+                .find_map(|kind| self.find_example(kind))
+        {
+            bail!(
+                "most of its values are numbers, but '{text}' is not a number such as -1234.5; \
+                 leave the cell empty if it has no value"
+            );
+        }
         let time_count =
             count_values(&[Kind::Date, Kind::LocalTime, Kind::ZonedTime, Kind::OtherDate]);
         if time_count == 0 || 2 * time_count < count_values(&JSON_TYPES) {

@@ -1,6 +1,5 @@
 //! JSON input: JSON Lines, or a document that is an array or a sequence of objects.
 
-use std::fs::File;
 use std::io::BufRead;
 use std::ops::Range;
 
@@ -15,7 +14,7 @@ use serde_json::Deserializer;
 use super::ambiguity::{TextOptions, parse_unambiguous_id};
 use super::inference::Members;
 use super::text::{BYTE_ORDER_MARK, decode_rows, locate_error};
-use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary, map_file};
+use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary};
 
 /// Fits the largest blob in base64.
 const MAX_OBJECT_BYTES: usize = 2 * MAX_BLOB_BYTES;
@@ -28,8 +27,8 @@ struct ObjectReader {
 }
 
 impl ObjectReader {
-    fn open(file: &File, range: Range<u64>, is_document: bool) -> Result<Self> {
-        let (bytes, mut range) = (map_file(file)?, range.start as usize..range.end as usize);
+    fn open(bytes: Buffer, range: Range<u64>, is_document: bool) -> Result<Self> {
+        let mut range = range.start as usize..range.end as usize;
         // A document's splits start between objects, but those of JSON Lines start anywhere.
         if !is_document && let Some(previous_offset) = range.start.checked_sub(1) {
             range.start = previous_offset + (&bytes[previous_offset..]).skip_until(b'\n')?;
@@ -67,19 +66,17 @@ impl ObjectReader {
     }
 }
 
-/// Returns whether the first line of `file` starts an array, or an object that it does not end.
-pub(super) fn is_document(file: &File) -> Result<bool> {
-    let bytes = map_file(file)?;
-    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes).trim_ascii_start();
+/// Returns whether the first line of `bytes` starts an array, or an object that it does not end.
+pub(super) fn is_document(bytes: &[u8]) -> bool {
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start();
     let line = text.split(|&byte| byte == b'\n').next().unwrap_or_default();
     let is_incomplete =
         serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof());
-    Ok(line.starts_with(b"[") || line.starts_with(b"{") && is_incomplete)
+    line.starts_with(b"[") || line.starts_with(b"{") && is_incomplete
 }
 
 /// Checks the syntax of a document, and divides it between objects.
-pub(super) fn list_document_splits(file: &File) -> Result<Vec<Range<u64>>> {
-    let bytes = map_file(file)?;
+pub(super) fn list_document_splits(bytes: Buffer) -> Result<Vec<Range<u64>>> {
     let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
     let values = Deserializer::from_slice(text).into_iter::<IgnoredAny>();
     let value_count =
@@ -93,7 +90,7 @@ pub(super) fn list_document_splits(file: &File) -> Result<Vec<Range<u64>>> {
         );
         range = range.start + 1..range.end - 1;
     }
-    let (mut reader, mut ranges) = (ObjectReader::open(file, range.clone(), true)?, Vec::new());
+    let (mut reader, mut ranges) = (ObjectReader::open(bytes, range.clone(), true)?, Vec::new());
     while let Some(object) = reader.read_object()? {
         if object.start as u64 - range.start > SPLIT_BYTES {
             ranges.push(range.start..object.start as u64);
@@ -105,26 +102,26 @@ pub(super) fn list_document_splits(file: &File) -> Result<Vec<Range<u64>>> {
 }
 
 pub(super) fn read_batches(
-    file: &File,
+    bytes: Buffer,
     range: Range<u64>,
     is_document: bool,
     fields: &Fields,
 ) -> Result<Batches> {
-    let mut reader = ObjectReader::open(file, range, is_document)?;
+    let mut reader = ObjectReader::open(bytes, range, is_document)?;
     Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
         Ok(reader.read_object()?.map(|object| (object.start, reader.bytes[object].to_vec())))
     }))
 }
 
 pub(super) fn inspect_rows(
-    file: &File,
+    bytes: Buffer,
     range: Range<u64>,
     is_document: bool,
     options: TextOptions,
     inspection: &Inspection,
 ) -> Result<SplitSummary> {
     let (mut reader, mut summary) =
-        (ObjectReader::open(file, range, is_document)?, SplitSummary::default());
+        (ObjectReader::open(bytes, range, is_document)?, SplitSummary::default());
     while let Some(object) = reader.read_object()? {
         inspect_object(
             &reader.bytes[object.clone()],
@@ -187,12 +184,10 @@ mod tests {
     #[test]
     fn every_line_belongs_to_exactly_one_split() -> Result<()> {
         let text = "\u{feff}a\r\n\nbb\n \n  ccc";
-        let file = tempfile::NamedTempFile::new()?;
-        std::fs::write(&file, text)?;
         for split_bytes in 1..=text.len() as u64 {
             let mut lines = Vec::new();
             for range in super::super::divide_range(text.len() as u64, split_bytes) {
-                let mut reader = ObjectReader::open(file.as_file(), range, false)?;
+                let mut reader = ObjectReader::open(text.as_bytes().into(), range, false)?;
                 while let Some(line) = reader.read_object()? {
                     lines.push(&text[line]);
                 }

@@ -45,9 +45,17 @@ pub(super) fn decode_objects<'a>(
         .with_decoder_factory(Arc::new(ExactDecoderFactory))
         .build_decoder()?;
     for object in objects {
-        decoder.decode(object)?;
+        decoder.decode(object).map_err(describe_error)?;
     }
-    Ok(decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(schema.clone())))
+    let batch = decoder.flush().map_err(describe_error)?;
+    Ok(batch.unwrap_or_else(|| RecordBatch::new_empty(schema.clone())))
+}
+
+/// Removes the mention of JSON, because the row may come from CSV.
+fn describe_error(error: ArrowError) -> anyhow::Error {
+    let ArrowError::JsonError(message) = error else { return error.into() };
+    let message = message.replacen("whilst decoding field", "column", 1);
+    anyhow::Error::msg(message.replace("whilst decoding field", "field"))
 }
 
 /// Returns whether the float type `data_type` holds the number `text`: exactly if it is an integer,

@@ -9,7 +9,6 @@ use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use walkdir::{DirEntry, WalkDir};
 
-use super::order::sort_numbered_paths;
 use super::table_formats::check_not_table;
 use crate::commands::output::print_message;
 
@@ -17,6 +16,14 @@ pub(super) const BINARY_EXTENSIONS: &[&str] =
     &["parquet", "pq", "arrow", "arrows", "feather", "ipc", "npy"];
 pub(super) const CSV_EXTENSIONS: &[&str] = &["csv", "tsv"];
 const JSON_EXTENSIONS: &[&str] = &["jsonl", "ndjson", "json"];
+const COMPRESSION_EXTENSIONS: &[&str] = &["gz", "gzip", "zst", "zstd", "bz2", "xz"];
+/// Files that lie beside data and cannot hold rows: documentation, checksums and images.
+const AUXILIARY_EXTENSIONS: &[&str] = &[
+    "md", "crc", "md5", "sha1", "sha256", "jpg", "jpeg", "png", "gif", "webp", "avif", "heic",
+    "tif", "tiff", "bmp", "dng",
+];
+const AUXILIARY_STEMS: &[&str] = &["readme", "license", "md5sums", "sha256sums"];
+const AUXILIARY_NAMES: &[&str] = &["thumbs.db", "desktop.ini"];
 pub(super) const NULL_PARTITION_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 const MAX_PRINTED_PATH_COUNT: usize = 5;
 
@@ -45,12 +52,25 @@ pub struct ListedFile {
     pub partition: Vec<PartitionColumn>,
 }
 
-/// Returns distinct files, in the order of `paths` and by name and number within a directory.
-pub fn list_input_files(paths: &[PathBuf]) -> Result<Vec<ListedFile>> {
+impl ListedFile {
+    /// In the caches of DVC and Hugging Face, only the symlink has an extension.
+    pub fn has_extension(&self, extensions: &[&str]) -> bool {
+        [&self.path, &self.listed_path].iter().any(|path| has_extension(path, extensions))
+    }
+}
+
+/// Returns distinct files other than `manifest`, in the order of `paths` and by name within a directory.
+pub fn list_input_files(paths: &[PathBuf], manifest: Option<&Path>) -> Result<Vec<ListedFile>> {
+    let manifest =
+        manifest.map(|path| path.canonicalize().with_context(|| path.display().to_string()));
+    let manifest = manifest.transpose()?;
+    let is_manifest = |path: &Path| manifest.is_some() && path.canonicalize().ok() == manifest;
     let (mut files, mut checked_directories) = (Vec::new(), HashSet::new());
     for root in paths {
         let mut add_files = || {
-            for path in expand_path(root)? {
+            for path in
+                expand_path(root, &is_manifest)?.into_iter().filter(|path| !is_manifest(path))
+            {
                 let file = ListedFile {
                     path: path.canonicalize()?,
                     partition: parse_partition(root, &path)?,
@@ -69,7 +89,7 @@ pub fn list_input_files(paths: &[PathBuf]) -> Result<Vec<ListedFile>> {
     Ok(files.into_iter().unique_by(|file| file.path.clone()).collect())
 }
 
-fn expand_path(path: &Path) -> Result<Vec<PathBuf>> {
+fn expand_path(path: &Path, is_manifest: &dyn Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
     let metadata = path.metadata()?;
     if !metadata.is_dir() {
         ensure!(metadata.is_file(), "not a regular file; an import reads its input twice");
@@ -89,20 +109,37 @@ fn expand_path(path: &Path) -> Result<Vec<PathBuf>> {
             check_not_table(entry.path())?;
         } else if entry.file_type().is_file() && has_extension(entry.path(), &extensions) {
             files.push(entry.into_path());
-        } else {
+        } else if is_auxiliary(entry.path()) {
             skipped_paths.push(entry.into_path());
+        } else {
+            ensure!(
+                is_manifest(entry.path()),
+                "{} may hold rows, but has none of the extensions {}; rename it, move it out of \
+                 the directory, or pass the other files by name",
+                entry.path().display(),
+                extensions.join(", ")
+            );
         }
     }
     if !skipped_paths.is_empty() {
         let names = skipped_paths.iter().take(MAX_PRINTED_PATH_COUNT).map(|path| path.display());
         print_message(format_args!(
-            "Skipped {} paths that are hidden, temporary or of another extension, such as {}",
+            "Skipped {} paths that are hidden, temporary or of a type without rows, such as {}",
             skipped_paths.len(),
             names.format(", ")
         ));
     }
     ensure!(!files.is_empty(), "no file has one of the extensions {}", extensions.join(", "));
-    Ok(sort_numbered_paths(files))
+    Ok(files)
+}
+
+/// A marker such as `_SUCCESS` starts with an underscore, and has no extension.
+fn is_auxiliary(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default();
+    name.as_encoded_bytes().starts_with(b"_") && path.extension().is_none()
+        || is_among(path.extension(), AUXILIARY_EXTENSIONS)
+        || is_among(path.file_stem(), AUXILIARY_STEMS)
+        || is_among(Some(name), AUXILIARY_NAMES)
 }
 
 /// Spark and `export` keep unfinished output in such directories.
@@ -142,8 +179,24 @@ fn parse_partition(root: &Path, path: &Path) -> Result<Vec<PartitionColumn>> {
     Ok(partition)
 }
 
+/// Removes an extension such as `.gz`.
+fn remove_compression_extension(path: &Path) -> PathBuf {
+    match is_among(path.extension(), COMPRESSION_EXTENSIONS) {
+        true => path.with_extension(""),
+        false => path.to_owned(),
+    }
+}
+
+/// Removes the extension of the file's format, and that of its compression.
+pub(super) fn remove_extensions(path: &Path) -> PathBuf {
+    remove_compression_extension(path).with_extension("")
+}
+
+/// Looks past an extension such as `.gz`.
 pub(super) fn has_extension(path: &Path, extensions: &[&str]) -> bool {
-    path.extension().is_some_and(|actual| {
-        extensions.iter().any(|expected| actual.eq_ignore_ascii_case(expected))
-    })
+    is_among(remove_compression_extension(path).extension(), extensions)
+}
+
+fn is_among(name: Option<&OsStr>, names: &[&str]) -> bool {
+    name.is_some_and(|actual| names.iter().any(|name| actual.eq_ignore_ascii_case(name)))
 }

@@ -1,20 +1,22 @@
 //! Input files, divided into splits that can be read independently of each other.
 
 mod ambiguity;
+mod compression;
 mod csv;
 mod inference;
 mod ipc;
 mod json;
 mod json_types;
 mod listing;
+mod manifest;
 mod mapping;
 mod npy;
-mod order;
+mod null_markers;
+mod numbering;
+mod pairing;
 mod parquet;
 mod parquet_pages;
 mod range_index;
-mod shard_keys;
-mod shards;
 mod spark_calendar;
 mod table_formats;
 mod text;
@@ -30,9 +32,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::Buffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use pinrank_core::api::TakedownInfo;
 use rayon::prelude::*;
 
@@ -40,12 +43,9 @@ pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
 use self::listing::{ListedFile, NULL_PARTITION_VALUE, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
+use self::manifest::order_files;
 use self::mapping::map_file;
-pub use self::order::{check_numeric_order, split_numbers};
-pub use self::shard_keys::{
-    Division, check_shard_groups, check_shard_keys, list_divisions, order_matrices_by_key,
-};
-pub use self::shards::{check_shard_numbers, have_consecutive_numbers};
+pub use self::pairing::{Shard, check_generated_ids, order_matrices};
 use self::table_formats::check_no_descriptors;
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
@@ -96,6 +96,10 @@ pub struct InputFile {
     /// The name of a pandas range index, unless it is among `fields`.
     pub range_index: Option<String>,
     text_options: TextOptions,
+    /// The decompressed text of a compressed file.
+    decompressed: Option<Buffer>,
+    /// The line of the manifest that lists the file.
+    manifest_line: Option<u64>,
 }
 
 /// What a file's header or footer declares.
@@ -107,6 +111,7 @@ struct Layout {
     /// A file that another program has derived from an export can have `export` too.
     is_original_export: bool,
     range_index: Option<String>,
+    decompressed: Option<Buffer>,
 }
 
 #[derive(Clone)]
@@ -146,22 +151,27 @@ pub struct SplitSummary {
     pub columns: ValueStatistics,
 }
 
-/// Returns the splits of all files, at least one for each. The IDs of .npy rows start at `first_id`.
+/// Returns the splits of all files, at least one for each, in the order of `manifest` or of their
+/// numbers. The IDs of .npy rows start at `first_id`.
 pub fn open_splits(
     paths: &[PathBuf],
     first_id: i64,
+    manifest: Option<&Path>,
     text_options: TextOptions,
 ) -> Result<Vec<Split>> {
-    let files = list_input_files(paths)?;
-    let layouts: Vec<_> = files.par_iter().map(read_layout).collect();
+    let files = list_input_files(paths, manifest)?;
+    let layouts = files
+        .par_iter()
+        .map(|file| read_layout(file).with_context(|| file.path.display().to_string()));
+    let layouts: Vec<_> = layouts.collect::<Vec<_>>().into_iter().try_collect()?;
+    let is_matrix = layouts.iter().map(|(format, ..)| matches!(format, Format::Npy { .. }));
+    let order = order_files(&files, &is_matrix.collect_vec(), manifest)?;
+    let files = izip!(order, files, layouts).sorted_by_key(|(position, ..)| position.index);
     let (mut splits, mut next_id) = (Vec::new(), first_id);
-    for (ListedFile { path, listed_path, mut partition }, layout) in files.into_iter().zip(layouts)
-    {
-        let (
-            mut format,
-            metadata,
-            Layout { ranges, fields, export, is_original_export, range_index },
-        ) = layout.with_context(|| path.display().to_string())?;
+    for (position, file, (mut format, metadata, layout)) in files {
+        let ListedFile { path, listed_path, mut partition } = file;
+        let Layout { ranges, fields, export, is_original_export, range_index, decompressed } =
+            layout;
         if let Format::Npy { first_id, row_count, .. } = &mut format {
             *first_id = next_id;
             next_id = next_id
@@ -184,6 +194,8 @@ pub fn open_splits(
             export,
             range_index,
             text_options,
+            decompressed,
+            manifest_line: position.manifest_line,
         });
         splits.extend(ranges.into_iter().map(|range| Split { file: file.clone(), range }));
     }
@@ -192,16 +204,18 @@ pub fn open_splits(
 
 fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout)> {
     let file = File::open(&listed.path)?;
-    let (metadata, format) = (file.metadata()?, detect_format(listed)?);
+    let metadata = file.metadata()?;
+    let Some(format) = detect_binary_format(listed)? else {
+        let (format, layout) = read_text_layout(listed, &file)?;
+        return Ok((format, metadata, layout));
+    };
     let (ranges, batches) = match format {
         Format::Parquet => return Ok((format, metadata, parquet::read_layout(file)?)),
-        Format::Csv => return Ok((format, metadata, csv::read_layout(&file)?)),
+        Format::Csv | Format::Json { .. } => unreachable!("the format is binary"),
         Format::IpcFile => {
             (ipc::list_splits(&file)?, Some(ipc::read_file_batches(&file, 0..0, None)?))
         }
         Format::IpcStream => (divide_range(0, 1), Some(ipc::read_stream_batches(&file)?)),
-        Format::Json { is_document: true } => (json::list_document_splits(&file)?, None),
-        Format::Json { is_document: false } => (divide_range(metadata.len(), SPLIT_BYTES), None),
         Format::Npy { row_count, .. } => {
             (divide_range(row_count, SPLIT_BYTES / npy::Matrix::open(file)?.row_bytes), None)
         }
@@ -217,6 +231,38 @@ fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout
         metadata,
         Layout { ranges, fields: fields.unwrap_or_default(), range_index, ..Layout::default() },
     ))
+}
+
+fn read_text_layout(listed: &ListedFile, file: &File) -> Result<(Format, Layout)> {
+    let bytes = map_file(file)?;
+    let decompressed = compression::decompress(&bytes)?;
+    let bytes = decompressed.clone().unwrap_or(bytes);
+    let (format, layout) = match &bytes[..] {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            bail!("the file is UTF-16, but JSON and CSV must be UTF-8")
+        }
+        [b'P', b'K', 3, 4, ..] => {
+            bail!("the file is a ZIP archive or a workbook; extract it, or save it as CSV")
+        }
+        _ if listed.has_extension(listing::BINARY_EXTENSIONS) => match decompressed {
+            Some(_) => bail!("only JSON and CSV may be compressed; decompress the file first"),
+            None => {
+                bail!("the file does not start with the magic number of Parquet, Arrow IPC or .npy")
+            }
+        },
+        _ if listed.has_extension(listing::CSV_EXTENSIONS) => {
+            (Format::Csv, csv::read_layout(bytes)?)
+        }
+        _ => {
+            let is_document = json::is_document(&bytes);
+            let ranges = match is_document {
+                true => json::list_document_splits(bytes)?,
+                false => divide_range(bytes.len() as u64, SPLIT_BYTES),
+            };
+            (Format::Json { is_document }, Layout { ranges, ..Layout::default() })
+        }
+    };
+    Ok((format, Layout { decompressed, ..layout }))
 }
 
 impl InputFile {
@@ -265,17 +311,18 @@ impl InputFile {
 
     /// Fails if a value of this file's `columns` has two readings in its type among `fields`.
     pub fn check_unambiguous(&self, columns: &ValueStatistics, fields: &Fields) -> Result<()> {
-        let allows_decimal_comma = match self.format {
-            Format::Csv => csv::allows_decimal_comma(&self.open()?)?,
-            _ => false,
-        };
-        for (name, column) in columns.list_members() {
+        let bytes = self.map_text(&self.open()?)?;
+        let allows_decimal_comma =
+            self.format == Format::Csv && csv::allows_decimal_comma(bytes.clone());
+        let is_dump = columns.list_members().any(|(_, column)| column.ambiguities.markers.is_dump);
+        for (name, ValueStatistics { ambiguities, .. }) in columns.list_members() {
             let data_type = fields.find(name).context("a column has no type")?.1.data_type();
+            let error = ambiguities.find_error(data_type, allows_decimal_comma, self.text_options);
             if let Some((offset, error)) =
-                column.ambiguities.find_error(data_type, allows_decimal_comma, self.text_options)
+                error.or_else(|| ambiguities.markers.find_error(data_type, is_dump))
             {
                 let error = error.context(format!("column '{name}'"));
-                return Err(text::locate_error(&map_file(&self.open()?)?, offset, error));
+                return Err(text::locate_error(&bytes, offset, error));
             }
         }
         Ok(())
@@ -335,6 +382,11 @@ impl InputFile {
         self.check_unchanged(&file).and(Ok(file))
     }
 
+    /// Returns the JSON or CSV text of `file`, which is this file.
+    fn map_text(&self, file: &File) -> Result<Buffer> {
+        self.decompressed.clone().map_or_else(|| map_file(file), Ok)
+    }
+
     fn check_unchanged(&self, file: &File) -> Result<()> {
         ensure!(
             compute_fingerprint(&file.metadata()?, self.format) == self.fingerprint,
@@ -359,12 +411,18 @@ impl Split {
             Format::Parquet => parquet::read_batches(file, range, &self.file.fields, None),
             Format::IpcFile => ipc::read_file_batches(&file, range, None),
             Format::IpcStream => ipc::read_stream_batches(&file),
-            Format::Json { is_document } => {
-                json::read_batches(&file, range, is_document, &self.file.get_fields(hints))
-            }
-            Format::Csv => {
-                csv::read_batches(&file, range, self.file.get_fields(hints), self.file.text_options)
-            }
+            Format::Json { is_document } => json::read_batches(
+                self.file.map_text(&file)?,
+                range,
+                is_document,
+                &self.file.get_fields(hints),
+            ),
+            Format::Csv => csv::read_batches(
+                self.file.map_text(&file)?,
+                range,
+                self.file.get_fields(hints),
+                self.file.text_options,
+            ),
             Format::Npy { first_id, .. } => {
                 Ok(npy::Matrix::open(file)?.read_batches(range, first_id, hints))
             }
@@ -406,7 +464,7 @@ impl Split {
         match self.file.format {
             Format::Json { is_document } => {
                 summary = json::inspect_rows(
-                    &file,
+                    self.file.map_text(&file)?,
                     range,
                     is_document,
                     self.file.text_options,
@@ -415,7 +473,7 @@ impl Split {
             }
             Format::Csv => {
                 summary = csv::inspect_rows(
-                    &file,
+                    self.file.map_text(&file)?,
                     range,
                     &self.file.fields,
                     self.file.text_options,
@@ -484,14 +542,10 @@ pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
         .collect()
 }
 
-fn detect_format(ListedFile { path, listed_path, .. }: &ListedFile) -> Result<Format> {
-    // In the caches of DVC and Hugging Face, only the symlink has an extension.
-    let has_extension = |extensions| {
-        [path, listed_path].iter().any(|path| listing::has_extension(path, extensions))
-    };
+fn detect_binary_format(ListedFile { path, .. }: &ListedFile) -> Result<Option<Format>> {
     let mut magic = Vec::new();
     File::open(path)?.take(6).read_to_end(&mut magic)?;
-    Ok(match &magic[..] {
+    Ok(Some(match &magic[..] {
         [b'P', b'A', b'R', b'1', ..] => Format::Parquet,
         b"ARROW1" => Format::IpcFile,
         [0xff, 0xff, 0xff, 0xff, ..] => Format::IpcStream,
@@ -499,18 +553,8 @@ fn detect_format(ListedFile { path, listed_path, .. }: &ListedFile) -> Result<Fo
             let npy::Matrix { row_count, dimension, .. } = npy::Matrix::open(File::open(path)?)?;
             Format::Npy { first_id: 0, row_count, dimension }
         }
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            bail!("the file is UTF-16, but JSON and CSV must be UTF-8")
-        }
-        [0x1f, 0x8b, ..] | [b'P', b'K', 3, 4, ..] => {
-            bail!("the file is compressed; decompress it first")
-        }
-        _ if has_extension(listing::BINARY_EXTENSIONS) => {
-            bail!("the file does not start with the magic number of Parquet, Arrow IPC or .npy")
-        }
-        _ if has_extension(listing::CSV_EXTENSIONS) => Format::Csv,
-        _ => Format::Json { is_document: json::is_document(&File::open(path)?)? },
-    })
+        _ => return Ok(None),
+    }))
 }
 
 fn compute_fingerprint(metadata: &std::fs::Metadata, format: Format) -> String {

@@ -44,6 +44,7 @@ pub(super) fn read_layout(file: File) -> Result<Layout> {
         indexes: 0..groups.len(),
     };
     Ok(Layout {
+        decompressed: None,
         ranges: group_by_size(groups.iter().map(|group| group.total_byte_size())),
         fields: decode_table_fields(footer)?.map_or_else(|| read_fields(&row_groups), Ok)?,
         export: ExportMetadata::decode(footer)?,

@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use arrow::temporal_conversions::{MICROSECONDS, MILLISECONDS, NANOSECONDS, SECONDS_IN_DAY};
 use parquet::basic::Type;
 use parquet::file::metadata::FileMetaData;
+use pinrank_core::is_utc_zone;
 
 use crate::commands::export::find_entry;
 
@@ -19,6 +20,7 @@ const FIRST_COMMON_OFFSET_DAY: i64 = -25_567;
 pub(super) struct SparkCalendar {
     /// Whether each leaf column has the legacy calendar.
     is_legacy: Vec<bool>,
+    /// Also true if the footer names no zone, because the writer may have had any.
     has_local_zone: bool,
 }
 
@@ -34,8 +36,7 @@ impl SparkCalendar {
             };
             version < first_version || find_value(marker).is_some()
         });
-        let is_local = |zone: &str| !["UTC", "GMT"].contains(&zone.trim_start_matches("Etc/"));
-        let has_local_zone = find_value("timeZone").is_some_and(is_local);
+        let has_local_zone = !find_value("timeZone").is_some_and(is_utc_zone);
         Some(Self { is_legacy: is_legacy.collect(), has_local_zone })
     }
 
