@@ -128,7 +128,8 @@ def _convert_arrow_scalar(scalar: pa.Scalar) -> Any:
         return {"$nanoseconds": str(scalar.value * _UNIT_NANOSECONDS[data_type.unit])}
     if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
         unit = getattr(data_type, "unit", "D" if pa.types.is_date32(data_type) else "ms")
-        return {"$temporal": _format_instant(scalar.value * _UNIT_NANOSECONDS[unit])}
+        offset = "Z" if getattr(data_type, "tz", None) else ""
+        return {"$temporal": _format_instant(scalar.value * _UNIT_NANOSECONDS[unit]) + offset}
     if pa.types.is_time(data_type):
         return {"$temporal": scalar.cast(pa.string()).as_py()}
     if pa.types.is_map(data_type):

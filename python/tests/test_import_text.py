@@ -2,6 +2,7 @@
 
 import csv
 import datetime
+import itertools
 import json
 import subprocess
 from decimal import Decimal
@@ -368,6 +369,34 @@ def test_error_in_a_csv_cell_names_its_line_and_column(importer):
     write_fees(importer, ["40", "free"])
     message = importer.run_command("import", "fees", ".", "--column=fee=Int64", expected_status=1)
     assert """rows.csv: line 3: column 'fee': "free" is not a value of type Int64""" in message
+
+
+@pytest.mark.parametrize("value", [datetime.datetime(2027, 1, 10, 18), datetime.date(2027, 1, 10)])
+def test_time_without_an_offset_needs_a_column_in_utc_on_every_path(importer, value):
+    zones = {"local": "America/New_York", "utc": "UTC", "plain": None}
+    rows = create_rows([0], **{name: pa.nulls(1, pa.timestamp("s", zones[name])) for name in zones})
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text("feed.csv", f'id,embedding,local\n0,"[1,0]",{value}\n')
+    importer.write_parquet("feed.parquet", create_rows([0], local=[value]))
+    commands = [
+        *itertools.product(["import", "merge"], [table.name], ["feed.csv", "feed.parquet"]),
+        ["update", table.name, "--ids=0", f"--set=local={value}"],
+        ["delete", table.name, f"--where=local < '{value}'"],
+    ]
+    for command in commands:
+        assert "America/New_York" in importer.run_command(*command, expected_status=1)
+    for write in [
+        lambda name: table.update({name: value}, ids=[0]),
+        lambda name: table.upsert(create_rows([0], **{name: [value]})),
+        lambda name: table.count_rows(where=f"{name} IN (TIMESTAMP '{value}')"),
+    ]:
+        with pytest.raises(pinrank.InvalidArgumentError, match=r"no (offset|time zone), but its"):
+            write("local")
+        write("utc")
+        write("plain")
+    importer.write_text("feed.csv", "id,local\n0,2027-01-10T18:00:00 America/New_York\n")
+    importer.run_command("merge", table.name, "feed.csv")
+    assert table.count_rows(where="local = '2027-01-10T23:00:00Z'") == 1
 
 
 def test_feed_that_is_truncated_during_a_merge_is_an_error(importer):

@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 
 use super::tag::{Tag, is_float_digits, split_tagged_value};
 use crate::scalar::{
-    KeyDomain, Literal, get_decimal_scale, locate_literal, parse_decimal, parse_uuid,
+    KeyDomain, Literal, check_offset, get_decimal_scale, locate_literal, parse_decimal, parse_uuid,
     round_to_float,
 };
 use crate::schema::{cast_losslessly, convert_temporal_keys, get_list_item, is_binary};
@@ -83,6 +83,9 @@ fn is_wrong_kind(tag: Tag, data_type: &DataType) -> bool {
 /// Returns an array that the caller still has to cast, or `None` if the value does not fit.
 fn convert_tagged_value(tag: Tag, text: &str, data_type: &DataType) -> Result<Option<ArrayRef>> {
     let create_binary = |bytes: &[u8]| Arc::new(BinaryArray::from_vec(vec![bytes])) as ArrayRef;
+    if matches!(tag, Tag::String | Tag::Temporal) {
+        check_offset(text, data_type)?;
+    }
     Ok(match (tag, data_type) {
         (Tag::String, DataType::Utf8 | DataType::LargeUtf8) => {
             Some(Arc::new(StringArray::from(vec![text])))

@@ -14,7 +14,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 pub(crate) use self::number::{compute_float_key, locate_float, parse_decimal, round_to_float};
 use self::number::{is_float_key, locate_among_floats, locate_decimal};
 pub use self::temporal::is_utc_zone;
-pub(crate) use self::temporal::{format_instant, format_time_of_day};
+pub(crate) use self::temporal::{check_offset, format_instant, format_time_of_day, get_local_zone};
 use self::temporal::{locate_instant, locate_time_of_day};
 use crate::{Error, Result};
 
@@ -156,6 +156,9 @@ pub(crate) fn parse_uuid(text: &str) -> Option<Vec<u8>> {
 /// Locates `literal` among the keys of `data_type`. Text is parsed as a value of that type.
 pub(crate) fn locate_literal(literal: &Literal, data_type: &DataType) -> Result<KeyPosition> {
     use Literal::{Number, Temporal, Text};
+    if let Temporal(text) | Text(text) = literal {
+        check_offset(text, data_type)?;
+    }
     let divide = |nanoseconds: KeyPosition, unit| KeyPosition {
         floor: nanoseconds.floor.div_euclid(unit),
         is_exact: nanoseconds.is_exact && nanoseconds.floor % unit == 0,

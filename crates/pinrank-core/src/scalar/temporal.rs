@@ -5,9 +5,11 @@
 
 use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::{string_to_datetime, string_to_time_nanoseconds};
+use arrow::datatypes::DataType;
 use chrono::{DateTime, Datelike, Offset, SecondsFormat, Timelike, Utc};
 
 use super::{DAY_NANOSECONDS, KeyPosition, SECOND_NANOSECONDS};
+use crate::{Error, Result};
 
 const HOUR_NANOSECONDS: i128 = 3600 * SECOND_NANOSECONDS;
 const CYCLE_YEARS: i128 = 400;
@@ -20,6 +22,27 @@ pub fn is_utc_zone(zone: &str) -> bool {
         None => ["UTC", "GMT", "UCT", "Universal", "Zulu", "Z"]
             .contains(&zone.trim_start_matches("Etc/")),
     }
+}
+
+/// Returns the zone of a timestamp type, unless it is UTC. For such a type, a time without an
+/// offset has two readings: in UTC and in that zone.
+pub(crate) fn get_local_zone(data_type: &DataType) -> Option<&str> {
+    let DataType::Timestamp(_, zone) = data_type else { return None };
+    zone.as_deref().filter(|zone| !is_utc_zone(zone))
+}
+
+/// Fails if `text` is a date or a timestamp without an offset, and `data_type` has a local zone.
+pub(crate) fn check_offset(text: &str, data_type: &DataType) -> Result<()> {
+    let Some(zone) = get_local_zone(data_type) else { return Ok(()) };
+    let (date, time) = text.split_once([' ', 'T', 't']).unwrap_or((text, "00:00:00"));
+    let has_offset = !time.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.'));
+    if has_offset || locate_instant(text).is_none() {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "'{text:.64}' has no offset, but its column has the time zone {zone}: write \
+         '{date}T{time:.32} {zone}' for that zone, or '{date}T{time:.32}Z' for UTC"
+    )))
 }
 
 /// Locates a date or a timestamp among the nanoseconds since the Unix epoch.

@@ -10,7 +10,9 @@ use arrow::error::ArrowError;
 use super::cast::ValueError;
 use super::types::is_binary;
 use crate::format_values;
-use crate::scalar::{DAY_MILLISECONDS, KeyDomain, get_decimal_scale, parse_decimal};
+use crate::scalar::{
+    DAY_MILLISECONDS, KeyDomain, get_decimal_scale, get_local_zone, parse_decimal,
+};
 
 /// Numbers are never parsed from text or printed as text: that is usually a misplaced column.
 pub(super) fn is_same_family(source: &DataType, target: &DataType) -> bool {
@@ -42,6 +44,15 @@ pub(super) fn cast_scalars(array: &ArrayRef, target: &DataType) -> Result<ArrayR
     }
     if source == target {
         return Ok(array.clone());
+    }
+    if let Some(zone) = get_local_zone(target)
+        && !matches!(source, DataType::Timestamp(_, Some(_)))
+        && let Some(row) = (0..array.len()).find(|&row| array.is_valid(row))
+    {
+        let reason = format!(
+            "has no time zone, but its column has {zone}: convert it to a timestamp in that zone or in UTC"
+        );
+        return Err(create_error(row, &reason));
     }
     let converted = convert_scalars(array, target)?;
     // Blobs are too large to compare, and `LargeBinary` holds any bytes.

@@ -183,7 +183,12 @@ fn lossless_casts_preserve_values() {
         ("Utf8View", "Utf8", json!(["", "a caption of more than 12 bytes", null])),
         ("LargeUtf8", "Utf8", json!(["a", "é"])),
         ("BinaryView", "FixedSizeBinary(2)", json!(["0000", "00ff", null])),
-        ("Timestamp(ns)", r#"Timestamp(s, "Europe/Paris")"#, json!([0, "2024-03-31T02:30:00Z"])),
+        ("Timestamp(ns)", r#"Timestamp(s, "+00:00")"#, json!([0, "2024-03-31T02:30:00Z"])),
+        (
+            r#"Timestamp(ns, "UTC")"#,
+            r#"Timestamp(s, "Europe/Paris")"#,
+            json!([0, "2024-03-31T02:30:00Z"]),
+        ),
         (r#"Timestamp(ms, "Asia/Tokyo")"#, "Timestamp(ns)", json!([0, "1960-01-01T00:00:00.5Z"])),
         ("Timestamp(ns)", "Date32", json!([0, "1960-01-02"])),
         ("LargeList(Utf8View)", "List(Utf8)", json!([["a"], ["b", null], null, []])),
