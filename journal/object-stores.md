@@ -23,6 +23,21 @@ The cluster ID alone does not catch two nodes of a new cluster that start at the
 different stores: each would stamp its own. So a store also gets a random ID, and the catalog
 records the first one. Comparing paths instead would refuse one directory at two mount points.
 
+## Overwritten objects
+
+`pinrank-history` is overwritten at each checkpoint. In a versioned bucket an audit counted 55 versions after 40 s of writes, or a million in about ten days.
+Of the other writes, only `pinrank-known-disks` reuses its key. Generations and probes have new names and are deleted with their versions.
+
+| Option | Result, by reasoning |
+| --- | --- |
+| A new name for each checkpoint, like generations | Rejected: a new stored format, and nodes of 0.2.0 read the fixed key |
+| Delete the version ID of this node's previous `PUT` | Rejected: it leaks at each restart and repeated request, and leaves what 0.2.0 wrote |
+| Only the controller's hourly sweep | Rejected: 5,000 versions in between |
+| List and delete within the write | Rejected: the first checkpoint after an upgrade would wait for a million deletions |
+| **A write that gets a version ID starts a background deletion of all noncurrent versions** | Chosen. At most one runs in a process, 2 s apart, a page at a time. The controller's sweep starts it too, for suspended versioning |
+
+A version is deleted only if a listing showed a newer one, so concurrent coordinators cannot delete the latest. An unversioned bucket gets no more requests.
+
 ## Cache
 
 The cache holds whole packs, so that hits are served like replicas, and it shares the replicas' disk

@@ -46,6 +46,32 @@ for each part's length with `HEAD ?partNumber`. The ETag of an encrypted object 
 encryption and directory buckets have not run against Amazon S3. Two equal downloads later
 [proved too weak](bugs/repeated-download-damage.md), so an object that the server cannot verify is hashed at its commit after all.
 
+## When an ETag is trusted
+
+The check listed what made an ETag suspect: a value of `x-amz-server-side-encryption`, or the class `EXPRESS_ONEZONE`. An SSE-C reply has
+neither, only `x-amz-server-side-encryption-customer-algorithm`, so its record got no hash. One more entry would have left the next header
+open. A commit now trusts an ETag only if every header of that family, and the storage class, are on a list. Anything else costs two downloads.
+Listing the servers too was rejected: it would make every archive on Ceph or R2 download all its objects twice, and a wrong ETag there is an
+error on reads, not a wrong byte.
+
+My first version used that list on reads as well. There, distrust is the unsafe direction: after an object moved to an unlisted class, a mismatch
+with its true MD5 would have counted as inconclusive, and two equal damaged downloads would have been served. A read therefore ignores the class,
+except for directory buckets.
+
+## What no reader can know
+
+If the server has no hash, the replies are the only evidence of an object. A path that flips the same bit in every reply from the commit on gives exactly the
+replies of an intact path to an object with that bit flipped, so no algorithm can accept one and refuse the other. Ranged or more downloads
+only change which faults repeat. Refusing such objects would refuse every SSE-KMS archive that was uploaded without checksums. The evidence must come from the writer, as
+an S3 checksum or as the `blake3` of a written record, and both are verified. The manual states the rest as an assumption.
+
+## Archived objects
+
+`HEAD` succeeds for an object in Glacier, and `GET` is 403 `InvalidObjectState`. So it committed, and each read blamed the credentials. Refusing by the
+storage class alone would also refuse a restored copy, which the import of an export needs, and any server that serves that class directly. So
+a class or an `x-amz-archive-status` that suggests an archive makes the commit start one `GET`, and the server decides. This has run only against a
+proxy that answers as Amazon's API reference describes.
+
 ## The cache
 
 A copy is named after its record's pack and offset. Keying by URI would share copies between rows and keep them through a

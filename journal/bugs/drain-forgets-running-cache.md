@@ -9,6 +9,6 @@
 **Fix:** The node watches its record, and restores it with a request for a sweep. Cancelling the drain of an offline
 worker marks it again.
 
-**Test:** `running_node_restores_the_cache_record_that_a_drain_has_deleted`.
+**Test:** `running_node_restores_the_cache_record_that_a_declaration_has_deleted`.
 
 **Cost:** One watch of one key on each node with a disk cache.

@@ -8,6 +8,6 @@
 
 **Fix:** Neither is hedged, or repeated after a lost reply.
 
-**Test:** `drain_and_its_cancellation_are_sent_once`.
+**Test:** `drains_and_declarations_are_sent_once`.
 
 **Cost:** A lost reply is `COMMIT_UNKNOWN`.

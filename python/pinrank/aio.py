@@ -292,6 +292,8 @@ class AsyncClient(_Wrapper[Client]):
     get_status = _wrap_method(Client.get_status)
     drain_node = _wrap_method(Client.drain_node)
     cancel_drain = _wrap_method(Client.cancel_drain)
+    declare_node_destroyed = _wrap_method(Client.declare_node_destroyed)
+    declare_unknown_nodes_destroyed = _wrap_method(Client.declare_unknown_nodes_destroyed)
     remove_node = _wrap_method(Client.remove_node)
     create_token = _wrap_method(Client.create_token)
     list_tokens = _wrap_method(Client.list_tokens)

@@ -87,16 +87,27 @@ class Client:
         return dict(self._call_action("get_cluster_status"))
 
     def drain_node(self, node_id: str) -> None:
-        """Start moving a running fetch worker's files to the other workers.
-
-        For an offline node of any role, this declares its disk destroyed: erasures stop waiting
-        for it.
-        """
+        """Start moving a fetch worker's files to the others. Erasures still wait for its disk."""
         self._call_action("drain_node", node_id=node_id)
 
     def cancel_drain(self, node_id: str) -> None:
         """Let a draining or drained fetch worker hold files again."""
         self._call_action("cancel_drain", node_id=node_id)
+
+    def declare_node_destroyed(self, node_id: str) -> None:
+        """Declare that a stopped node's disk is destroyed, so that erasures finish without it.
+
+        pinrank cannot verify this. A disk that still exists keeps the erased rows until its node
+        is started again.
+        """
+        self._call_action("declare_node_destroyed", node_id=node_id)
+
+    def declare_unknown_nodes_destroyed(self) -> None:
+        """Declare that each node which joined after the restored backup was started or destroyed.
+
+        After an accepted rollback of the catalog with `--store none`, erasures wait for this.
+        """
+        self._call_action("declare_unknown_nodes_destroyed")
 
     def remove_node(self, node_id: str) -> None:
         """Stop listing a node that is down and will not return."""

@@ -1,4 +1,4 @@
-"""The cancellation of an offline node's drain declares that its disk exists."""
+"""The cancellation of a drain withdraws the declaration that the node's disk is destroyed."""
 
 import json
 from pathlib import Path
@@ -32,7 +32,7 @@ def test_offline_node_blocks_an_erasure_after_its_drain_is_cancelled(tmp_path, s
 
         erasure_id = table.erase([0])["erasure_id"]
         wait_for_blocker(erasure_id)
-        client.drain_node(node_id)
+        client.declare_node_destroyed(node_id)
         wait_for_completion(erasure_id)
 
         client.cancel_drain(node_id)

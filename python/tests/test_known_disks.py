@@ -58,7 +58,7 @@ def test_fetch_worker_makes_an_erasure_wait_for_a_later_node(tmp_path):
     cluster = Cluster(directory, *OPTIONS, node_count=1)
     accept_rollback(cluster)
     with cluster:
-        cluster.connect_client().drain_node(lost_id)
+        cluster.connect_client().declare_node_destroyed(lost_id)
         table = create_table(cluster.connect_client(), "photos", PHOTOS)
         erasure_id = table.erase([0])["erasure_id"]
         start_worker(cluster, tmp_path / "worker")

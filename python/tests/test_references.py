@@ -229,15 +229,64 @@ def test_damaged_download_of_a_commit_is_not_recorded(archive):
     assert read_images(archive.create_table([uri])) == [image]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no intact download was ever seen"
-)
-def test_damage_that_repeats_from_the_commit_on_is_detected(archive):
+def test_hash_from_the_writer_detects_damage_that_repeats_from_the_commit_on(archive):
     uri, _ = archive.put_object("encrypted", "0")
-    archive.s3.damaged_offsets[uri.removeprefix("s3:/")] = [0] * 1000
     table = archive.create_table([uri])
-    with pytest.raises(pinrank.DataCorruptedError):
+    (record,) = read_images(table, references=True)
+    archive.s3.damaged_offsets[uri.removeprefix("s3:/")] = [0] * 1000
+    with pytest.raises(pinrank.InvalidArgumentError, match="BLAKE3"):
+        table.upsert(create_rows([1], image=[record.decode()]))
+
+
+@pytest.mark.parametrize("archive_cluster", ["none"], indirect=True)
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("x-amz-server-side-encryption-customer-algorithm", "AES256"),
+        ("x-amz-storage-class", "UNLISTED"),
+    ],
+    ids=["encryption", "class"],
+)
+def test_object_with_an_unlisted_property_is_hashed_at_its_commit(archive, name, value):
+    uri, image = archive.put_object("archive", "0")
+    path = uri.removeprefix("s3:/")
+    archive.s3.header_overrides[path] = {name: value, "etag": f'"{"0" * 32}"'}
+    table = archive.create_table([uri])
+    assert "blake3" in json.loads(read_images(table, references=True)[0])
+    archive.s3.damaged_offsets[path] = [0, 0]
+    assert read_images(table) == [image]
+
+
+@pytest.mark.parametrize("archive_cluster", ["none"], indirect=True)
+def test_etag_is_still_verified_after_a_move_to_an_unlisted_class(archive):
+    uri, image = archive.put_object("archive", "0")
+    table, path = archive.create_table([uri]), uri.removeprefix("s3:/")
+    archive.s3.header_overrides[path] = {"x-amz-storage-class": "UNLISTED"}
+    archive.s3.damaged_offsets[path] = [0, 0]
+    assert read_images(table) == [image]
+
+
+@pytest.mark.parametrize("archive_cluster", ["none"], indirect=True)
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"x-amz-storage-class": "GLACIER"},
+        {"x-amz-storage-class": "DEEP_ARCHIVE"},
+        {"x-amz-storage-class": "INTELLIGENT_TIERING", "x-amz-archive-status": "ARCHIVE_ACCESS"},
+    ],
+)
+def test_archived_object_is_refused_and_named_until_it_is_restored(archive, headers):
+    uri, image = archive.put_object("archive", "0")
+    table, path = archive.create_table([uri]), uri.removeprefix("s3:/")
+    archive.s3.header_overrides[path] = headers
+    archive.s3.archived_paths.add(path)
+    with pytest.raises(pinrank.InvalidArgumentError, match=f"{uri}.* is archived"):
+        table.upsert(create_rows([1], image=[uri]))
+    with pytest.raises(pinrank.DataCorruptedError, match=f"{uri}.* is archived"):
         read_images(table)
+    archive.s3.archived_paths.remove(path)
+    table.upsert(create_rows([2], image=[uri]))
+    assert read_images(table) == [image] * 2
 
 
 def test_throttled_request_for_a_checksum_does_not_repeat_the_write(archive):

@@ -74,7 +74,7 @@ def test_a_node_with_an_empty_disk_replaces_the_one_at_its_address(tmp_path):
         assert wait_for_causes(cluster, "healthy", set())["down_nodes"] == []
 
 
-def test_drain_discards_a_dead_node_that_its_coordinator_still_lists(tmp_path):
+def test_declaration_accepts_a_dead_node_that_its_coordinator_still_lists(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         client, lagging_client = (
             pinrank.connect(url, token=cluster.token) for url in cluster.urls[:2]
@@ -86,8 +86,7 @@ def test_drain_discards_a_dead_node_that_its_coordinator_still_lists(tmp_path):
         with cluster.pause_nodes(1):
             cluster.kill_node(2)
             wait_until(lambda: len(client.get_status()["down_nodes"]) == 2)
-        lagging_client.drain_node(node_id)
-        client.remove_node(node_id)
+        lagging_client.declare_node_destroyed(node_id)
         table = client.open_table("photos")
         table.wait_for_erasure(
             table.erase([PHOTOS["id"][0].as_py()])["erasure_id"], timeout_seconds=60
@@ -95,7 +94,7 @@ def test_drain_discards_a_dead_node_that_its_coordinator_still_lists(tmp_path):
         wait_for_causes(cluster, "healthy", set())
 
 
-def test_a_replaced_node_that_blocks_erasures_is_reported_until_it_is_drained(tmp_path):
+def test_a_replaced_node_that_blocks_erasures_is_reported_until_it_is_declared_destroyed(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         client, address = cluster.connect_client(), cluster.urls[2].removeprefix("grpc://")
         create_table(client, "photos", PHOTOS)
@@ -107,8 +106,8 @@ def test_a_replaced_node_that_blocks_erasures_is_reported_until_it_is_drained(tm
         cluster.start_node(2)
         client.drop_table("photos")
         (problem,) = wait_for_causes(cluster, "degraded", {"erasure_blocked"})["problems"]
-        assert node_id in problem["message"]
-        client.drain_node(node_id)
+        assert f"pinrank declare-destroyed {node_id}" in problem["message"]
+        client.declare_node_destroyed(node_id)
         wait_for_causes(cluster, "healthy", set())
 
 

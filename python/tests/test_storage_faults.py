@@ -4,8 +4,8 @@ import re
 import resource
 import shutil
 import subprocess
+from collections import Counter
 from contextlib import suppress
-from itertools import product
 from pathlib import Path
 
 import pytest
@@ -14,7 +14,7 @@ import requests
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
 from support.data import create_table, generate_photos, replace_column
-from support.rollback import accept_rollback, stop_cluster
+from support.rollback import restore_catalog, stop_cluster, wait_for_blocker
 from support.s3 import S3
 
 PHOTOS = generate_photos(20, blob_bytes=20_000)
@@ -283,6 +283,47 @@ def test_full_cache_disk_has_not_failed(tmp_path, s3):
         wait_until(lambda: not list_causes(client))
 
 
+@needs_minio
+@pytest.mark.parametrize("status", ["Enabled", "Suspended"])
+def test_overwritten_objects_leave_no_versions(tmp_path, s3, status):
+    def set_versioning(status):
+        body = f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+        s3.call("PUT", "/archive", body.encode(), "versioning=")
+
+    def count_versions():
+        listing = s3.call("GET", "/archive", query="prefix=store%2Fpinrank-&versions=").decode()
+        assert "<IsTruncated>false<" in listing
+        return Counter(re.findall("<Key>store/(.*?)</Key>", listing))
+
+    def count_checkpoints():
+        return s3.requests.count(("PUT", "/archive/store/pinrank-history", 200))
+
+    set_versioning("Enabled")
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        wait_until(lambda: count_checkpoints() and count_versions()["pinrank-known-disks"])
+        stop_cluster(cluster)
+        # These stand for the versions that release 0.2.0 leaves, and for objects of the operator.
+        for key, count in [("pinrank-history", 30), ("pinrank-known-disks", 5)]:
+            body = s3.call("GET", f"/archive/store/{key}")
+            for suffix in [""] * count + [".backup"] * 2:
+                s3.call("PUT", f"/archive/store/{key}{suffix}", body)
+        set_versioning(status)
+        cluster.start_processes()
+        table, expected_count = (
+            cluster.connect_client().open_table("photos"),
+            count_checkpoints() + 8,
+        )
+
+        def has_written_checkpoints():
+            table.upsert(generate_photos(1, 100))
+            return count_checkpoints() >= expected_count
+
+        wait_until(lambda: has_written_checkpoints() and max(count_versions().values()) <= 3)
+        assert count_versions()["pinrank-history.backup"] == 2
+        assert s3.call("GET", "/archive/store/pinrank-history")
+
+
 def test_failed_fetch_is_counted(tmp_path):
     with Cluster(tmp_path, node_count=1) as cluster:
         table = create_table(cluster.connect_client(retry_timeout=1), "photos", PHOTOS)
@@ -311,13 +352,6 @@ def test_refused_node_never_becomes_a_worker(tmp_path):
         assert (len(status["nodes"]), status["state"]) == (1, "healthy")
 
 
-def restore_catalog(cluster, backup_path):
-    stop_cluster(cluster)
-    shutil.copy(backup_path, cluster.data_directory)
-    accept_rollback(cluster)
-    cluster.start_processes()
-
-
 @pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
 def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
     directory = tmp_path / "cluster"
@@ -332,6 +366,7 @@ def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
             table.create_tag(f"tag{number}")
         table.upsert(PHOTOS.slice(0, 1))
         restore_catalog(cluster, tmp_path / "catalog.db")
+        cluster.connect_client().declare_unknown_nodes_destroyed()
         table = cluster.connect_client().open_table("photos")
         table.upsert(PHOTOS.slice(0, 1))
         table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
@@ -365,29 +400,8 @@ def test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store(tmp_pa
         assert images.to_pylist() == PHOTOS["image"][1:].to_pylist()
 
 
-def wait_for_blocker(table, erasure_id, text):
-    def has_blocker():
-        erasure = table.describe_erasure(erasure_id)
-        if erasure["state"] == "finished":
-            pytest.fail(f"the erasure finished without a blocker that names {text}")
-        return any(text in blocker for blocker in erasure["blockers"])
-
-    wait_until(has_blocker)
-
-
-WITHOUT_KNOWN_DISKS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no running node has a trace of the later one"
-)
-
-
-@pytest.mark.parametrize(
-    ("options", "lost_directory"),
-    [
-        *product([[], ["--store=none", "--replicas=1"]], [None, "node-1"]),
-        ([], "node-0"),
-        pytest.param(["--store=none", "--replicas=1"], "node-0", marks=WITHOUT_KNOWN_DISKS),
-    ],
-)
+@pytest.mark.parametrize("lost_directory", [None, "node-0", "node-1"])
+@pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
 def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
     tmp_path, options, lost_directory
 ):
@@ -408,16 +422,20 @@ def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
         restore_catalog(cluster, tmp_path / "catalog.db")
         table = create_table(cluster.connect_client(), "photos", PHOTOS)
         if lost_directory == "node-0":
-            cluster.connect_client().drain_node(first_node_id)
+            cluster.connect_client().declare_node_destroyed(first_node_id)
         erasure_id = table.erase([PHOTO_ID])["erasure_id"]
-        wait_for_blocker(table, erasure_id, node_id)
+        # Without a store and that directory, nothing has a trace of the later node.
+        is_unknown = options and lost_directory == "node-0"
+        wait_for_blocker(table, erasure_id, "--unknown-nodes" if is_unknown else node_id)
         if lost_directory == "node-1":
             shutil.rmtree(directory / "node-1")
-            cluster.connect_client().drain_node(node_id)
+            cluster.connect_client().declare_node_destroyed(node_id)
         else:
             stop_cluster(cluster)
             cluster.command[option_index] = "--nodes=2"
             cluster.start_processes()
+        if options:
+            cluster.connect_client().declare_unknown_nodes_destroyed()
         table = cluster.connect_client().open_table("photos")
         table.wait_for_erasure(erasure_id, timeout_seconds=60)
         assert find_files([directory], IMAGE) == []
@@ -452,6 +470,7 @@ def test_worker_that_was_removed_before_the_backup_blocks_no_erasure(tmp_path):
         cluster.start_processes()
         cluster.connect_client().open_table("photos").upsert(generate_photos(1, 100))
         restore_catalog(cluster, tmp_path / "catalog.db")
+        cluster.connect_client().declare_unknown_nodes_destroyed()
         table = cluster.connect_client().open_table("photos")
         table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
         assert find_files([directory], IMAGE) == []

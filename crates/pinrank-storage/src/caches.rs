@@ -50,7 +50,7 @@ pub trait FileCache: Send + Sync + 'static {
 pub enum CacheKind {
     /// In the process of a search node or a coordinator.
     Memory,
-    /// In files. While the node is offline, it is a blocker of deletions until it is drained.
+    /// In files. While the node is offline, it is a blocker of deletions unless it is declared destroyed.
     Disk,
 }
 
@@ -130,7 +130,7 @@ pub(crate) async fn register_cache(
     Ok(())
 }
 
-/// Restores this node's record whenever a drain has taken the running node for destroyed.
+/// Restores this node's record whenever the running node has been declared destroyed.
 pub(crate) async fn maintain_record(context: Arc<Context>) {
     context.caches.directory.wait().await;
     while let Err(error) = restore_deleted_record(&context).await {

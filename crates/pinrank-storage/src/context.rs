@@ -90,8 +90,8 @@ impl Context {
     }
 
     /// Returns `None` unless the store is in S3.
-    pub fn get_bucket_versions(&self) -> Option<&ObjectVersions> {
-        self.store.as_ref()?.versions.as_deref()
+    pub fn get_bucket_versions(&self) -> Option<&Arc<ObjectVersions>> {
+        self.store.as_ref()?.versions.as_ref()
     }
 
     /// Returns the address of `node_id`, or `None` if it is offline.

@@ -9,6 +9,7 @@ mod config;
 mod contents;
 mod context;
 mod controller;
+mod declaration;
 mod disk;
 mod health;
 mod metrics;

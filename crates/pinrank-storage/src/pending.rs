@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::upload::{FencedUpload, InterruptedUpload, UploadListing, get_start_revision};
-use crate::{OfflineNode, UnreadableFile, caches, controller, tombstone};
+use crate::{OfflineNode, UnreadableFile, caches, controller, declaration, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -73,13 +73,14 @@ pub(crate) async fn remove_key_if_unchanged(
 
 /// Describes everything that may keep bytes which were uploaded before the call and are not live.
 ///
-/// The order of the reads is essential. An upload turns into tombstones or a pending deletion, and
-/// those turn into markers, so reading in that order misses nothing that changes its form.
+/// The order of the reads is essential. An upload or a declaration turns into tombstones or a
+/// pending deletion, and those turn into markers, so reading in that order misses nothing.
 pub(crate) async fn list_blockers(
     context: &Context,
     max_revision: Revision,
 ) -> Result<Vec<String>> {
     let mut blockers = wait_for_uploads(context, max_revision).await?;
+    blockers.extend(declaration::find_unknown_nodes_blocker(context).await?);
     let mut fenced_uploads = FencedUpload::list_records(&context.catalog).await?;
     fenced_uploads.retain(|upload| get_start_revision(upload.upload_id) <= max_revision);
     for FencedUpload { upload_id, owner, .. } in fenced_uploads {
@@ -87,7 +88,8 @@ pub(crate) async fn list_blockers(
             Some(_) => format!("node {owner} may still write files of fenced upload {upload_id}"),
             None => format!(
                 "offline node {owner} may still write files of fenced upload {upload_id}; start \
-                 it, or terminate its process and then drain it"
+                 it, or terminate its process, destroy its disk and then run `pinrank \
+                 declare-destroyed {owner}`"
             ),
         });
     }
@@ -152,7 +154,8 @@ pub(crate) async fn list_offline_caches(context: &Context) -> Result<Vec<Offline
 fn describe_offline_node(node: &OfflineNode) -> String {
     format!(
         "offline node {node} may hold copies of deleted files; start it, or destroy its disk and \
-         then drain it"
+         then run `pinrank declare-destroyed {}`",
+        node.node_id
     )
 }
 

@@ -22,8 +22,8 @@ use crate::store::{Store, StoreComparison};
 use crate::worker::Worker;
 use crate::{
     CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, OfflineNode,
-    StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller, health,
-    metrics, placement, read, references, settings, tombstone, upload, worker,
+    StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller,
+    declaration, health, metrics, placement, read, references, settings, tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -364,9 +364,14 @@ impl Storage {
         pending::list_blockers(&self.context, max_revision).await
     }
 
-    /// Lists the offline nodes among those blockers. Each must return or be drained.
+    /// Lists the offline nodes among those blockers. Each must return or be declared destroyed.
     pub async fn list_offline_blockers(&self) -> Result<Vec<OfflineNode>> {
         pending::list_offline_blockers(&self.context).await
+    }
+
+    /// Describes the blocker that [`Self::declare_unknown_nodes_destroyed`] ends, if there is one.
+    pub async fn find_unknown_nodes_blocker(&self) -> Result<Option<String>> {
+        declaration::find_unknown_nodes_blocker(&self.context).await
     }
 
     /// Has all nodes remove what they have derived from the queries up to catalog `revision`, because a
@@ -391,15 +396,26 @@ impl Storage {
     }
 
     /// Starts moving all groups off a worker; [`StorageStatus::is_replicated`] is false until they
-    /// have moved. For an offline node, it declares that the process and the disk are gone. A
-    /// worker stays drained until [`Self::cancel_drain`], also if it restarts or returns.
+    /// have moved. A worker stays drained until [`Self::cancel_drain`], also if it restarts or returns.
     pub async fn drain_node(&self, node_id: NodeId) -> Result<()> {
-        placement::set_draining(&self.context, node_id, true).await
+        placement::start_drain(&self.context, node_id).await
     }
 
-    /// Lets a draining or drained worker hold groups again.
+    /// Lets a draining or drained worker hold groups again. Deletions then wait for its disk, even
+    /// if that was declared destroyed.
     pub async fn cancel_drain(&self, node_id: NodeId) -> Result<()> {
-        placement::set_draining(&self.context, node_id, false).await
+        placement::cancel_drain(&self.context, node_id).await
+    }
+
+    /// Declares that the process and the disk of an offline node are gone, so that no deletion waits
+    /// for it, and drains it. Returns whether any record named the node. An online one is `CONFLICT`.
+    pub async fn declare_node_destroyed(&self, node_id: NodeId) -> Result<bool> {
+        declaration::declare_node_destroyed(&self.context, node_id).await
+    }
+
+    /// Declares that each node which joined after the restored catalog's backup was started or destroyed.
+    pub async fn declare_unknown_nodes_destroyed(&self) -> Result<()> {
+        declaration::declare_unknown_nodes_destroyed(&self.context).await
     }
 
     /// Lists the files in the store or, without a store, on this node's disk.

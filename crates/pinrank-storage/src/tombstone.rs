@@ -3,7 +3,7 @@
 //! A tombstone is removed as soon as it has been applied to the reachable disks. Each unreachable
 //! worker gets one marker instead, however many tombstones it misses. When it returns, the
 //! controller finds its dead files as orphans and then removes the marker. Otherwise the marker
-//! stays until the operator discards the worker.
+//! stays until the operator declares its disk destroyed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -16,6 +16,7 @@ WRITE_ACTIONS = ["delete", "update", "create_tag", "add_columns"]
 ADMIN_ACTIONS = [
     *["drop_table", "delete_tag", "set_retention", "restore_version", "compact", "collect_garbage"],
     *["erase", "describe_erasure", "list_erasures"],
+    *["declare_node_destroyed", "declare_unknown_nodes_destroyed"],
     *["drain_node", "create_token", "list_tokens", "revoke_token"],
 ]
 

@@ -1,7 +1,10 @@
-"""Stops a cluster, and accepts its restored catalog."""
+"""Stops a cluster, accepts its restored catalog, and waits for the blockers of an erasure."""
 
 import re
+import shutil
 import subprocess
+
+import pytest
 
 from support.cluster import wait_until
 
@@ -22,3 +25,20 @@ def accept_rollback(cluster):
     finally:
         stop_cluster(cluster)
     cluster.command.append(option[1])
+
+
+def restore_catalog(cluster, backup_path):
+    stop_cluster(cluster)
+    shutil.copy(backup_path, cluster.data_directory)
+    accept_rollback(cluster)
+    cluster.start_processes()
+
+
+def wait_for_blocker(table, erasure_id, text):
+    def has_blocker():
+        erasure = table.describe_erasure(erasure_id)
+        if erasure["state"] == "finished":
+            pytest.fail(f"the erasure finished without a blocker that names {text}")
+        return any(text in blocker for blocker in erasure["blockers"])
+
+    wait_until(has_blocker)

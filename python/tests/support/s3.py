@@ -34,11 +34,17 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def forward_request(self):
         s3, body = self.server.s3, self.rfile.read(int(self.headers.get("content-length", 0)))
+        path = self.path.partition("?")[0]
         if s3.should_throttle(self.command, self.path):
             status, headers, body = 503, [("content-length", "0")], b""
+        elif self.command == "GET" and path in s3.archived_paths:
+            status, body = 403, b"<Error><Code>InvalidObjectState</Code></Error>"
+            headers = [("content-length", str(len(body)))]
         else:
             response, body = send_request(s3.port, self.command, self.path, self.headers, body)
-            status, headers = response.status, response.getheaders()
+            status, overrides = response.status, s3.header_overrides.get(path, {})
+            headers = [pair for pair in response.getheaders() if pair[0].lower() not in overrides]
+            headers += overrides.items()
             time.sleep(s3.get_delay_seconds(body))
             if self.command == "GET" and response.status == 200:
                 body = s3.damage_reply(self.path, body)
@@ -66,6 +72,10 @@ class S3:
         self.throttled_request, self.throttle_end_time = None, 0
         # For each path, the byte offsets at which its next replies have a flipped bit.
         self.damaged_offsets = {}
+        # For each path, the headers to set in its replies. Their names are in lower case.
+        self.header_overrides = {}
+        # The paths whose downloads are refused, as Amazon S3 does for an archived object.
+        self.archived_paths = set()
         self.get_delay_seconds = lambda reply_body: 0
 
     def __enter__(self):

@@ -413,6 +413,15 @@ define_actions! {
         pub node_id: NodeId,
     } -> Empty;
 
+    /// Declares that a stopped node's disk is destroyed, so that erasures finish without it.
+    "declare_node_destroyed", Admin, AtMostOnce: DeclareNodeDestroyed {
+        /// The node.
+        pub node_id: NodeId,
+    } -> Empty;
+
+    /// Declares that each node which joined after a restored catalog's backup was started or destroyed.
+    "declare_unknown_nodes_destroyed", Admin, AtMostOnce: DeclareUnknownNodesDestroyed {} -> Empty;
+
     /// Stops listing a node that is down.
     "remove_node", Admin, AtMostOnce: RemoveNode {
         /// The node.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::node::NodeMonitor;
 use self::node::{GetNodeStatus, NodeStatus};
 use self::problems::{Problem, State, find_problems};
-pub(crate) use self::registry::{drain_node, register_node, remove_node};
+pub(crate) use self::registry::{declare_node_destroyed, drain_node, register_node, remove_node};
 use crate::context::NodeContext;
 
 pub(crate) const NODE_STATUS_METHOD: &str = <GetNodeStatus as pinrank_rpc::Request>::METHOD;
@@ -112,6 +112,8 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     }));
     let blockers = context.tables.storage().list_offline_blockers().await?;
     let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
+    let blocker = context.tables.storage().find_unknown_nodes_blocker().await?;
+    problems.extend(blocker.map(|message| Problem::degraded("erasure_blocked", message)));
     problems.extend(failing_endpoints.iter().map(|address| {
         let message = format!("the etcd member at {address} is down, disconnected or not a voter");
         Problem::degraded("catalog_member_down", message)

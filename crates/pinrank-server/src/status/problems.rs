@@ -57,9 +57,18 @@ pub(super) fn find_problems(
     storage: &StorageStatus,
 ) -> Vec<Problem> {
     let name_node = |node: &NodeInfo| format!("node {} at {}", node.id, node.address);
-    let mut problems = Vec::from_iter(
-        down_nodes.iter().map(|node| Problem::degraded("node_down", name_node(node) + " is down")),
-    );
+    let describe_down_node = |node: &NodeInfo| {
+        let mut message = name_node(node) + " is down";
+        if blockers.iter().any(|blocker| blocker.node_id == node.id) {
+            message += &format!(
+                ", and erasures wait for it; start it, or destroy its disk and then run `pinrank \
+                 declare-destroyed {}`",
+                node.id
+            );
+        }
+        Problem::degraded("node_down", message)
+    };
+    let mut problems = Vec::from_iter(down_nodes.iter().map(describe_down_node));
     for (node, report) in members {
         match report {
             None => {
@@ -84,7 +93,8 @@ pub(super) fn find_problems(
     problems.extend(blockers.iter().filter(is_unlisted).map(|blocker| {
         let message = format!(
             "former node {blocker} may hold deleted data, so no erasure can complete; destroy its \
-             disk and then drain it"
+             disk and then run `pinrank declare-destroyed {}`",
+            blocker.node_id
         );
         Problem::degraded("erasure_blocked", message)
     }));

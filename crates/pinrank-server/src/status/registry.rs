@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use pinrank_catalog::{
     Catalog, Compare, NODE_PREFIX, NodeInfo, Operation, Transaction, encode_value,
 };
-use pinrank_core::{Error, NodeId, Result};
+use pinrank_core::{Error, ErrorCode, NodeId, Result};
 
 use crate::context::NodeContext;
 
@@ -15,10 +15,20 @@ pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<
     catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
 }
 
-/// Drains a node. That also discards the disk of one that is down, so the view must be current.
+/// Drains a node. Too few remaining workers refuse the drain of a running one, so the view must be current.
 pub(crate) async fn drain_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
     context.membership.resolve_liveness(node_id).await?;
     context.tables.storage().drain_node(node_id).await
+}
+
+/// Declares that the disk of a node that is down is destroyed, and forgets the node.
+pub(crate) async fn declare_node_destroyed(context: &NodeContext, node_id: NodeId) -> Result<()> {
+    context.membership.resolve_liveness(node_id).await?;
+    let has_storage_record = context.tables.storage().declare_node_destroyed(node_id).await?;
+    match remove_node(context, node_id).await {
+        Err(error) if error.code == ErrorCode::NotFound && has_storage_record => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Forgets a node that is down. It registers again if it restarts.

@@ -469,10 +469,12 @@ async fn repeated_conditions_of_a_query_all_apply() {
 }
 
 #[tokio::test]
-async fn drain_and_its_cancellation_are_sent_once() {
+async fn drains_and_declarations_are_sent_once() {
     let (cluster, mock, _) = start_cluster().await;
     let client = cluster.connect().await;
-    for name in ["drain_node", "cancel_drain"] {
+    for name in
+        ["drain_node", "cancel_drain", "declare_node_destroyed", "declare_unknown_nodes_destroyed"]
+    {
         mock.0.lock().failures = [create_lost_reply()].into();
         let outcome = client.call_action_by_name::<Value>(name, json!({})).await;
         assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);

@@ -29,10 +29,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub(crate) use self::known_disks::record_known_disks;
-pub(crate) use self::rollback::record_rollback;
+pub(crate) use self::rollback::{read_history_id, record_rollback};
 use self::store_damage::StoreDamage;
 pub(crate) use self::store_damage::send_damage_reports;
 use crate::context::Context;
+use crate::placement::PlacementMap;
 use crate::protocol::{
     AwaitRound, GetHistoryId, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound,
     VerifyStoredRange,
@@ -290,7 +291,7 @@ async fn admit_workers(context: &Context) {
         if let Ok(successor) = successor.await
             && !successor.has_same_content(&map)
         {
-            if let Err(error) = context.placement.propose_map(successor).await {
+            if let Err(error) = propose_admissions(context, &map, successor).await {
                 tracing::warn!(%error, "cannot add workers to the placement map");
             }
             context.sleep_intervals(1).await;
@@ -302,6 +303,19 @@ async fn admit_workers(context: &Context) {
             () = context.placement.wait_for_change(&map) => {}
         }
     }
+}
+
+/// A discarded worker that has returned is marked first: it missed deletions that no marker records,
+/// and may stop again before a round has compared its disk.
+async fn propose_admissions(
+    context: &Context,
+    map: &PlacementMap,
+    successor: PlacementMap,
+) -> Result<bool> {
+    let mut returned_workers = Vec::from_iter(map.workers.keys().copied());
+    returned_workers.retain(|&id| map.is_discarded(id) && !successor.is_discarded(id));
+    tombstone::write_markers(context, &successor, returned_workers).await?;
+    context.placement.propose_map(successor).await
 }
 
 /// Applies the tombstones that their writer has not applied by the second check.

@@ -110,6 +110,6 @@ pub(crate) async fn record_rollback(context: &Context, history_id: u64) -> Resul
 }
 
 /// Returns `None` if no rollback has ever been accepted.
-pub(super) async fn read_history_id(catalog: &Catalog) -> Result<Option<u64>> {
+pub(crate) async fn read_history_id(catalog: &Catalog) -> Result<Option<u64>> {
     catalog.get(HISTORY_KEY).await?.map(|entry| entry.decode()).transpose()
 }

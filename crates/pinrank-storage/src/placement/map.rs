@@ -23,7 +23,7 @@ pub(crate) enum WorkerState {
     /// It must hold no group. Only the cancellation of the drain ends this state: the worker may
     /// return after any time, and the operator may then discard it without another check.
     Draining,
-    /// It was drained while offline, which declares that its disk is destroyed.
+    /// It is drained, and the operator has declared that its disk is destroyed.
     Discarded,
 }
 

@@ -11,10 +11,10 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use drain::set_draining;
+pub(crate) use drain::{cancel_drain, set_worker_state, start_drain};
 pub(crate) use growth::{WritableGroups, add_missing_groups};
 pub(crate) use locate::{choose_store_group, locate_group, locate_holders};
-pub(crate) use map::{Epoch, Group, PlacementMap};
+pub(crate) use map::{Epoch, Group, PlacementMap, WorkerState};
 pub(crate) use moves::{MoveInputs, plan_moves};
 use pinrank_catalog::{
     Catalog, Compare, Mirror, Operation, Revision, Transaction, TransactionResult, encode_value,

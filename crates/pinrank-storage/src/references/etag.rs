@@ -24,6 +24,18 @@ const MAX_INLINE_MD5_BYTES: usize = 64 << 10;
 /// The limits of a multipart upload.
 const PART_COUNTS: RangeInclusive<u32> = 1..=10_000;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
+const ENCRYPTION_HEADER: &str = "x-amz-server-side-encryption";
+/// The storage classes of Amazon's general purpose buckets.
+const MD5_STORAGE_CLASSES: [&str; 8] = [
+    "STANDARD",
+    "REDUCED_REDUNDANCY",
+    "STANDARD_IA",
+    "ONEZONE_IA",
+    "INTELLIGENT_TIERING",
+    "GLACIER_IR",
+    "GLACIER",
+    "DEEP_ARCHIVE",
+];
 
 pub(super) enum Verification {
     Match,
@@ -76,7 +88,9 @@ pub(super) async fn verify_download(
     bytes: &Bytes,
 ) -> Result<Verification> {
     let verification = verify_etag(client, object, bytes).await?;
-    let Verification::Inconclusive = verification else { return Ok(verification) };
+    if let Verification::Match = verification {
+        return Ok(verification);
+    }
     let Some(reply) = request_headers(client, object, None).await? else { return Ok(verification) };
     let (is_large, bytes) = (bytes.len() > MAX_INLINE_MD5_BYTES, bytes.clone());
     let is_match =
@@ -84,7 +98,7 @@ pub(super) async fn verify_download(
     Ok(match is_match {
         Some(true) => Verification::Match,
         Some(false) => Verification::Mismatch,
-        None => Verification::Inconclusive,
+        None => verification,
     })
 }
 
@@ -109,8 +123,13 @@ async fn verify_etag(
     if digest == etag.digest {
         return Ok(Verification::Match);
     }
+    // A commit may have trusted this ETag before the object moved to another storage class, so only a
+    // directory bucket, which no object moves to, explains the difference.
+    let is_evidence = |headers: &HeaderMap| {
+        has_transparent_encryption(headers) && get_storage_class(headers) != "EXPRESS_ONEZONE"
+    };
     Ok(match request_headers(client, object, None).await? {
-        Some(reply) if has_md5_etag(reply.headers()) => Verification::Mismatch,
+        Some(reply) if is_evidence(reply.headers()) => Verification::Mismatch,
         _ => Verification::Inconclusive,
     })
 }
@@ -168,16 +187,30 @@ fn compute_digest(mut bytes: Bytes, part_lengths: Option<Vec<usize>>) -> u128 {
     u128::from_be_bytes(hasher.finalize().into())
 }
 
-/// Encrypted objects and those in directory buckets have ETags that only look like an MD5. The
-/// exception is Amazon's default encryption.
+/// Returns whether a commit may rely on an ETag that has the form of an MD5. Other objects have ETags
+/// that only look like one.
 fn has_md5_etag(headers: &HeaderMap) -> bool {
-    let is_encryption_transparent = match get_header(headers, "x-amz-server-side-encryption") {
-        None => true,
-        Some("AES256") => get_header(headers, "server") == Some("AmazonS3"),
+    has_transparent_encryption(headers) && MD5_STORAGE_CLASSES.contains(&get_storage_class(headers))
+}
+
+/// Returns whether the object has no encryption, or only Amazon's default one.
+fn has_transparent_encryption(headers: &HeaderMap) -> bool {
+    headers.iter().all(|(name, value)| match name.as_str().strip_prefix(ENCRYPTION_HEADER) {
+        Some("") => value == "AES256" && get_header(headers, "server") == Some("AmazonS3"),
+        // It only says how KMS keys would be used.
+        Some("-bucket-key-enabled") | None => true,
         Some(_) => false,
-    };
-    is_encryption_transparent
-        && get_header(headers, "x-amz-storage-class") != Some("EXPRESS_ONEZONE")
+    })
+}
+
+/// Returns whether the object is readable only while the server has a restored copy of it.
+pub(super) fn is_archived(headers: &HeaderMap) -> bool {
+    matches!(get_storage_class(headers), "GLACIER" | "DEEP_ARCHIVE")
+        || headers.contains_key("x-amz-archive-status")
+}
+
+fn get_storage_class(headers: &HeaderMap) -> &str {
+    get_header(headers, "x-amz-storage-class").unwrap_or("STANDARD")
 }
 
 /// Returns `None` if the server refuses the request, as it does for a customer-provided key, or if
@@ -217,6 +250,26 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_listed_encryption_and_storage_class_has_an_md5_etag() {
+        let (amazon, encryption) = (("server", "AmazonS3"), (ENCRYPTION_HEADER, "AES256"));
+        let cases: [(&[_], _); _] = [
+            (&[], true),
+            (&[amazon, encryption, ("x-amz-storage-class", "STANDARD_IA")], true),
+            (&[("server", "MinIO"), encryption], false),
+            (&[amazon, (ENCRYPTION_HEADER, "aws:kms")], false),
+            (&[amazon, ("x-amz-server-side-encryption-customer-algorithm", "AES256")], false),
+            (&[amazon, encryption, ("x-amz-server-side-encryption-future-key", "1")], false),
+            (&[amazon, ("x-amz-storage-class", "EXPRESS_ONEZONE")], false),
+            (&[amazon, ("x-amz-storage-class", "FUTURE_CLASS")], false),
+        ];
+        for (pairs, expected) in cases {
+            let headers =
+                pairs.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+            assert_eq!(has_md5_etag(&headers.collect()), expected, "{pairs:?}");
+        }
+    }
 
     #[test]
     fn only_the_two_md5_forms_are_parsed() {

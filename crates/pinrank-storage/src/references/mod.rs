@@ -135,7 +135,9 @@ impl References {
         let version = root.read_version(path, directory_length, expected.as_ref()).await;
         let version = version.map_err(|error| match error.code {
             // `NOT_FOUND` from a write means that the table is missing.
-            ErrorCode::NotFound | ErrorCode::Conflict => Error::invalid_argument(error.message),
+            ErrorCode::NotFound | ErrorCode::Conflict | ErrorCode::DataCorrupted => {
+                Error::invalid_argument(error.message)
+            }
             _ => error,
         });
         let version =

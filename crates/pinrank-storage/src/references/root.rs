@@ -16,7 +16,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
 use serde::{Deserialize, Serialize};
 
-use super::etag::{Verification, has_server_hash, send_head_request, verify_download};
+use super::etag::{Verification, has_server_hash, is_archived, send_head_request, verify_download};
 use crate::store::{ReplyHeaders, SignedClient, convert_error};
 use crate::{StorageConfig, StoreLocation};
 
@@ -120,6 +120,10 @@ impl ObjectRoot {
             Source::S3 { client, prefix } => {
                 let ObjectReply { mut version, object, headers } =
                     request_object(client, prefix, path, expected, true).await?;
+                if is_archived(&headers) {
+                    // A `HEAD` request succeeds even if the server would refuse every download.
+                    request_object(client, prefix, path, Some(&version), false).await?;
+                }
                 if expected.is_some_and(|expected| expected.blake3.is_some())
                     || !has_server_hash(client, &object.meta, &headers).await?
                 {

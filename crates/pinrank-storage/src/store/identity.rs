@@ -97,7 +97,6 @@ impl EvidenceStore for Store {
         if let Some(directory) = &self.directory {
             directory.verify_unchanged_mount().await?;
         }
-        let payload = evidence.to_string().into();
-        self.objects.put(&EVIDENCE_PATH.into(), payload).await.map(drop).map_err(convert_error)
+        self.replace_object(EVIDENCE_PATH, evidence.to_string().into()).await
     }
 }

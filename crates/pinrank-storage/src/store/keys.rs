@@ -6,8 +6,8 @@ use object_store::path::Path;
 use pinrank_core::Result;
 
 use super::generation::GENERATIONS_PREFIX;
-use super::identity::{EVIDENCE_PATH, IDENTITY_PATH};
-use super::known_disks::KNOWN_DISKS_PATH;
+use super::identity::IDENTITY_PATH;
+use super::replaced_versions::REPLACED_PATHS;
 use super::{FILES_PREFIX, convert_error};
 use crate::StoreLocation;
 
@@ -50,7 +50,8 @@ impl StoreUris {
 
     pub fn contains(&self, uri: &str) -> bool {
         self.prefixes.iter().filter_map(|prefix| uri.strip_prefix(prefix)).any(|path| {
-            [IDENTITY_PATH, EVIDENCE_PATH, KNOWN_DISKS_PATH].contains(&path)
+            path == IDENTITY_PATH
+                || REPLACED_PATHS.contains(&path)
                 || path.split_once('/').is_some_and(|(directory, _)| {
                     [FILES_PREFIX, GENERATIONS_PREFIX].contains(&directory)
                 })
@@ -61,6 +62,7 @@ impl StoreUris {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::identity::EVIDENCE_PATH;
 
     #[test]
     fn store_uris_cover_every_spelling_of_the_prefix() {

@@ -1,10 +1,9 @@
 //! The store's copy of the list of the nodes whose disks may hold rows.
 
 use bytes::Bytes;
-use object_store::ObjectStoreExt;
 use pinrank_core::Result;
 
-use super::{Store, convert_error};
+use super::Store;
 
 pub(super) const KNOWN_DISKS_PATH: &str = "pinrank-known-disks";
 
@@ -16,7 +15,7 @@ impl Store {
 
     pub async fn write_known_disks(&self, bytes: Vec<u8>) -> Result<()> {
         self.verify_mount().await?;
-        self.objects.put(&KNOWN_DISKS_PATH.into(), bytes.into()).await.map_err(convert_error)?;
+        self.replace_object(KNOWN_DISKS_PATH, bytes.into()).await?;
         self.verify_mount().await
     }
 }

@@ -9,6 +9,7 @@ mod interruption;
 mod keys;
 mod known_disks;
 mod relocation;
+mod replaced_versions;
 mod s3;
 mod sharing;
 mod signed_client;
@@ -285,6 +286,13 @@ pub(crate) fn convert_error(error: object_store::Error) -> Error {
     use object_store::Error::{PermissionDenied, Unauthenticated};
     let message = error.to_string();
     let has_code = |code| message.contains(&format!("<Code>{code}</Code>"));
+    // It has status 403, like refused credentials.
+    if has_code("InvalidObjectState") {
+        return Error::data_corrupted(format!(
+            "the object is archived; restore it, and copy it to a storage class with immediate \
+             access: {error}"
+        ));
+    }
     if matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
         || TOKEN_ERROR_CODES.into_iter().any(has_code)
     {

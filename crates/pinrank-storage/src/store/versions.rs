@@ -1,9 +1,10 @@
-//! Deletes the noncurrent versions that a versioned S3 bucket keeps of deleted objects.
+//! Deletes the noncurrent versions that a versioned S3 bucket keeps of deleted and overwritten objects.
 //!
 //! `object_store` has no call that lists or deletes versions, so these requests use URLs that it
 //! signs. See journal/erasure-blockers.md.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +14,7 @@ use object_store::signer::Method;
 use object_store::{ObjectStoreExt, PutPayload};
 use pinrank_core::{Error, FileId, Result};
 use serde::Deserialize;
+use tokio::sync::Mutex;
 
 use super::{FILES_PREFIX, SignedClient, convert_error, get_path};
 
@@ -38,16 +40,19 @@ struct VersionPage {
 struct Version {
     key: String,
     version_id: String,
+    /// `None` if the server does not say.
+    is_latest: Option<bool>,
 }
 
 pub(crate) struct ObjectVersions {
     client: SignedClient,
     prefix: Path,
+    pub(super) replaced_version_lock: Arc<Mutex<()>>,
 }
 
 impl ObjectVersions {
     pub fn new(client: SignedClient, prefix: Path) -> Self {
-        Self { client, prefix }
+        Self { client, prefix, replaced_version_lock: Arc::default() }
     }
 
     /// Deletes every version of the files `file_ids`, which must be dead.
@@ -65,14 +70,33 @@ impl ObjectVersions {
         self.delete_versions(self.list_all_versions(&self.add_prefix(path)).await?).await
     }
 
+    /// Deletes the versions that the object at `path` had before its latest one. It holds one page of
+    /// them at a time, and is safe beside concurrent writes and deletions of the same kind.
+    pub(super) async fn delete_noncurrent_versions(&self, path: Path) -> Result<()> {
+        let key = self.add_prefix(path);
+        loop {
+            let VersionPage { mut versions, is_truncated, .. } =
+                self.list_versions(&key, &[]).await?;
+            versions
+                .retain(|version| version.key == key.as_ref() && version.is_latest == Some(false));
+            let is_last_page = !is_truncated || versions.is_empty();
+            self.delete_versions([versions, Vec::new()]).await?;
+            if is_last_page {
+                return Ok(());
+            }
+        }
+    }
+
     /// Deletes every version of the files that `select_dead_files` returns.
     pub async fn sweep_versions<F: Future<Output = Result<HashSet<FileId>>>>(
-        &self,
+        self: &Arc<Self>,
         select_dead_files: impl FnOnce(Vec<FileId>) -> F,
     ) -> Result<()> {
         if !self.detect_versioning().await? {
             return Ok(());
         }
+        // While versioning is suspended, no write starts this.
+        self.spawn_replaced_version_deletion();
         let directory = self.add_prefix(FILES_PREFIX.into());
         let parse_id = |version: &Version| -> Option<FileId> {
             version.key.strip_prefix(directory.as_ref())?.strip_prefix('/')?.parse().ok()

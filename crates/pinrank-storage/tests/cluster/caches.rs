@@ -40,7 +40,7 @@ async fn start_cluster(kind: CacheKind) -> (Cluster, Node, Arc<FileSet>, Vec<Fil
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn offline_disk_cache_is_a_blocker_until_it_is_swept_or_drained() {
+async fn offline_disk_cache_is_a_blocker_until_it_is_swept_or_declared_destroyed() {
     let (cluster, mut node, cache, files) = start_cluster(CacheKind::Disk).await;
     let blocker = format!("offline node {}", node.info.id);
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
@@ -58,7 +58,7 @@ async fn offline_disk_cache_is_a_blocker_until_it_is_swept_or_drained() {
     cluster.wait_for_membership(&node, false).await;
     cluster.delete_file(files[1]).await;
     assert!(cluster.list_blockers().await.concat().contains(&blocker));
-    cluster.get_storage().drain_node(node.info.id).await.unwrap();
+    cluster.get_storage().declare_node_destroyed(node.info.id).await.unwrap();
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
 }
 
@@ -74,9 +74,9 @@ async fn memory_cache_loses_deleted_files_and_ends_with_its_node() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn running_node_restores_the_cache_record_that_a_drain_has_deleted() {
+async fn running_node_restores_the_cache_record_that_a_declaration_has_deleted() {
     let (cluster, mut node, _cache, files) = start_cluster(CacheKind::Disk).await;
-    // A drain does this while the node is paused or cut off.
+    // A declaration does this while the node is paused or cut off.
     let (catalog, key) = (&cluster.table.0, format!("storage/caches/{}", node.info.id));
     catalog.delete(&key).await.unwrap();
     wait_until(async || catalog.get(&key).await.unwrap().is_some()).await;

@@ -1,7 +1,7 @@
 //! What is deleted, what is not, and what the catalog keeps about it.
 
-use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
-use pinrank_core::NodeId;
+use pinrank_catalog::{Compare, Membership, Operation, Revision, Transaction, encode_value};
+use pinrank_core::{ErrorCode, NodeId};
 use pinrank_storage::{OfflineNode, StoreLocation};
 
 use crate::harness::{Cluster, Node, bind_address, generate_bytes, wait_until};
@@ -105,7 +105,7 @@ async fn abandoned_upload_is_a_blocker_until_its_offline_copy_is_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn displaced_worker_is_a_blocker_until_it_is_drained() {
+async fn displaced_worker_is_a_blocker_until_it_is_declared_destroyed() {
     let mut cluster = Cluster::start_replicated(2, 2).await;
     let files = cluster.commit_files([10, 20]).await;
     let worker = &mut cluster.workers[0];
@@ -120,7 +120,35 @@ async fn displaced_worker_is_a_blocker_until_it_is_drained() {
     assert!(cluster.list_blockers().await.concat().contains(&displaced_id.to_string()));
 
     cluster.get_storage().drain_node(displaced_id).await.unwrap();
+    assert!(cluster.list_blockers().await.concat().contains(&displaced_id.to_string()));
+    cluster.get_storage().declare_node_destroyed(displaced_id).await.unwrap();
     assert_eq!(cluster.list_blockers().await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn declared_worker_is_a_blocker_after_a_return_that_no_round_has_seen() {
+    let mut cluster = Cluster::start_replicated(3, 2).await;
+    let files = cluster.commit_files(1..20).await;
+    let (storage, info) = (cluster.get_storage().clone(), cluster.workers[0].info.clone());
+    let error = storage.declare_node_destroyed(info.id).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Conflict);
+    cluster.workers[0].kill_process().await;
+    wait_until(async || storage.declare_node_destroyed(info.id).await.is_ok()).await;
+    cluster.wait_for_status(|status| status.workers.len() == 2).await;
+    cluster.delete_file(files[0]).await;
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+
+    // The worker becomes a member, but stops before it answers a request.
+    let membership = Membership::join(cluster.table.0.clone(), info.clone()).await.unwrap();
+    wait_until(async || cluster.list_blockers().await.concat().contains(&info.id.to_string()))
+        .await;
+    membership.leave().await.unwrap();
+    cluster.wait_for_membership(&cluster.workers[0], false).await;
+    assert!(cluster.list_blockers().await.concat().contains(&info.id.to_string()));
+
+    cluster.workers[0].start_process().await.unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert_eq!(cluster.workers[0].find_path(files[0].id), None);
 }
 
 /// Until then, a store without a file of the commit at `revision` is refused as an earlier snapshot.
@@ -248,9 +276,9 @@ async fn file_that_is_written_after_the_fence_is_a_blocker_until_it_is_deleted()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_restarted() {
+async fn fenced_upload_is_a_blocker_until_its_owner_is_declared_destroyed_or_has_restarted() {
     let cluster = start_directory_cluster().await;
-    for is_drained in [true, false] {
+    for is_declared in [true, false] {
         let mut owner = cluster.create_worker();
         owner.info.roles = cluster.coordinator.info.roles;
         owner.start_process().await.unwrap();
@@ -262,8 +290,8 @@ async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_restarted(
         assert!(cluster.list_blockers().await.concat().contains(&blocker));
 
         upload.write_file(generate_bytes(20)).await.unwrap();
-        if is_drained {
-            cluster.get_storage().drain_node(owner.info.id).await.unwrap();
+        if is_declared {
+            cluster.get_storage().declare_node_destroyed(owner.info.id).await.unwrap();
         } else {
             drop(listener);
             owner.start_process().await.unwrap();

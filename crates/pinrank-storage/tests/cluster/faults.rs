@@ -62,8 +62,8 @@ impl FaultSource {
     /// Declares that the destroyed disks will not return, as their operator must.
     pub async fn discard_destroyed_disks(&self, cluster: &Cluster) {
         for &node_id in &self.destroyed_workers {
-            // The cluster has forgotten a worker that left no marker.
-            let _ = cluster.get_storage().drain_node(node_id).await;
+            let storage = cluster.get_storage();
+            wait_until(async || storage.declare_node_destroyed(node_id).await.is_ok()).await;
         }
     }
 
@@ -95,6 +95,8 @@ impl FaultSource {
         }
         wait_until(async || storage.drain_node(node_id).await.is_ok()).await;
         if is_offline {
+            // A false declaration, which is refused until the worker has left the members.
+            let _ = storage.declare_node_destroyed(node_id).await;
             sleep_randomly(400, &mut self.rng).await;
             wait_until(async || cluster.workers[index].start_process().await.is_ok()).await;
         }

@@ -62,8 +62,13 @@ pub enum ClientCommand {
     Gc(Invocation<table::GcCommand>),
     /// Print the cluster's state, problems and nodes. Exits with 3 if degraded, and 4 if failing.
     Status(Invocation<status::StatusCommand>),
-    /// Move a fetch worker's files to the other workers.
+    /// Move a fetch worker's files to the other workers. Erasures still wait for its disk.
     Drain(Invocation<status::DrainCommand>),
+    /// Declare that a stopped node's disk is destroyed, so that erasures finish without it.
+    ///
+    /// pinrank cannot verify this. If the disk still exists, it keeps the rows of erasures that are
+    /// reported as finished, until its node is started again.
+    DeclareDestroyed(Invocation<status::DeclareDestroyedCommand>),
     /// Stop listing a node that is down and will not return.
     RemoveNode(Invocation<status::RemoveNodeCommand>),
 }
@@ -107,6 +112,7 @@ impl ClientCommand {
             Self::Gc(call) => call.command.run(&call.options).await,
             Self::Status(call) => call.command.run(&call.options).await,
             Self::RemoveNode(call) => call.command.run(&call.options).await,
+            Self::DeclareDestroyed(call) => call.command.run(&call.options).await,
             Self::Drain(call) => call.command.run(&call.options).await,
         }
     }

@@ -1,4 +1,4 @@
-//! `pinrank status`, `drain` and `remove-node`.
+//! `pinrank status`, `drain`, `declare-destroyed` and `remove-node`.
 
 use std::time::Duration;
 
@@ -7,7 +7,10 @@ use bytesize::ByteSize;
 use clap::Args;
 use pinrank_client::Client;
 use pinrank_core::NodeId;
-use pinrank_core::api::{CancelDrain, DrainNode, GetClusterStatus, RemoveNode};
+use pinrank_core::api::{
+    CancelDrain, DeclareNodeDestroyed, DeclareUnknownNodesDestroyed, DrainNode, GetClusterStatus,
+    RemoveNode,
+};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -36,9 +39,20 @@ pub struct StatusCommand {
 pub struct DrainCommand {
     /// The node's ID, as `status` prints it
     node_id: NodeId,
-    /// Let the worker hold files again
+    /// Let the worker hold files again, and withdraw a `declare-destroyed`
     #[arg(long)]
     cancel: bool,
+}
+
+#[derive(Args)]
+pub struct DeclareDestroyedCommand {
+    /// The node's ID, as `status` or a blocker prints it
+    #[arg(required_unless_present = "unknown_nodes")]
+    node_id: Option<NodeId>,
+    /// After an accepted rollback with `--store none`: declare that every node which joined after the
+    /// backup has been started since, or is destroyed. A node that a blocker names needs its own declaration
+    #[arg(long, conflicts_with = "node_id")]
+    unknown_nodes: bool,
 }
 
 #[derive(Args)]
@@ -81,6 +95,15 @@ impl DrainCommand {
             options.run_action(CancelDrain { node_id }).await
         } else {
             options.run_action(DrainNode { node_id }).await
+        }
+    }
+}
+
+impl DeclareDestroyedCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        match self.node_id {
+            Some(node_id) => options.run_action(DeclareNodeDestroyed { node_id }).await,
+            None => options.run_action(DeclareUnknownNodesDestroyed {}).await,
         }
     }
 }
