@@ -25,7 +25,9 @@ async fn offline_worker_is_named_and_costs_one_catalog_key() {
         );
     }
     assert!(cluster.workers[1].list_paths().is_empty());
-    assert_eq!(count_catalog_keys(&cluster).await, initial_key_count + 1);
+    // The worker is also a coordinator. A deletion that still lists it as a member records a sweep of
+    // the caches, which the next round removes.
+    wait_until(async || count_catalog_keys(&cluster).await == initial_key_count + 1).await;
 
     cluster.workers[0].start_process().await.unwrap();
     wait_until(async || {
