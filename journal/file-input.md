@@ -72,3 +72,38 @@ of the others. Each file now has its own, as in the other formats. Within a file
 of keys would preserve the values, but a chunk would no longer be one commit with one request ID, which
 resuming relies on. Refusing every such file would refuse Spark's output, which omits nulls. So it is
 refused only where a null can erase something: in a table with rows that this import did not write.
+
+## Misreads with exit status 0
+
+A review of 0.2.0 found five inputs that were stored wrongly without an error. [Missing matrices](npy-joins.md) have their own entry.
+
+**Skipped files.** `merge DIR` skipped a `.csv.gz` with a notice, and its row stayed `cleared`. Reading gzip alone would leave the same
+fault for `.xlsx`, so the default is inverted: a file is skipped only if its type is known to hold no rows. Refusing everything but
+`_SUCCESS` would refuse a downloaded data set's `README.md`, and images beside their sheet. Compressed text is decompressed once, to an
+unnamed temporary file that is then mapped like any other. Streaming it would need no disk, but both passes seek to splits, and
+would each decompress it on one core.
+
+**Null markers.** `\N` was stored as text, and one `n/a` made a column of fees text, so `fee > '100'` matched 40. Reading pandas' list of markers as
+null everywhere would erase the country `NA` and the rights `None`. The column's type decides instead: outside text a marker has one
+reading. In text, `\N` is nobody's caption, so it is null. `NULL` is the same fault from another database, but could be a word, and is refused.
+A file with `\N` also escapes tabs as `\t`. Decoding that would corrupt Windows paths in any other file, so a backslash beside `\N` is refused.
+
+**Numbers as text.** Markers were only one way to make a number column text; `#DIV/0!` and `1,250.5` were others. The rule for dates now covers
+numbers: a column of mostly numbers must be numeric or be declared. A leading zero exempts it, because postal codes would otherwise be refused. My first version counted
+only plain numbers, and missed columns in which every value has a currency sign or a decimal comma. Refusing those left German files no way to
+load, hence `--decimal-comma`. Detecting that comma was rejected: `1,2` in a tab-separated file is as likely a list.
+
+Of 84 rewritten forms of a five-row CSV file, 0.2.0 imported 12 with a different result and no warning. Four still differ: another order of columns, an extra column,
+`12000.0` as a float, and the serial dates below. The other eight had stored numbers as text, and are refused with their cause. A tab-separated file gave the same counts. JSON Lines
+had only the first three, and `merge` had none, before or after.
+
+**Times without an offset.** `18:00:00` in a New York column was read as UTC, and shown as 13:00. Reading it as local time would refuse no file.
+But the same request would then silently store another instant than in 0.2.0, and during an upgrade two nodes would
+answer one predicate differently. Arrow's own libraries disagree too: pyarrow's cast takes UTC, and the Rust cast takes local time. So it is refused unless the column's zone
+is UTC, in the two places that every path shares: the parser of literals and the cast. The round-trip test then showed that the Python client sent zoned Arrow scalars without an
+offset. It also let pyarrow take a naive `datetime` in a list of zoned ones for UTC.
+
+**What no reader can know.** `5.000` in a comma-separated file and `"pier"` are the bytes that pandas and pyarrow write for 5.0 and `pier`
+([details](bugs/grouped-number-in-comma-file.md)). Any rule that refuses one meaning refuses those ordinary files, so the manual assumes RFC 4180 and a decimal point.
+Likewise a Parquet file that names no Spark version is indistinguishable from any other writer's. Dates saved as a spreadsheet's serial numbers are
+integers to a new table; an existing date column refuses them.

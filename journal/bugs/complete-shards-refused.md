@@ -13,3 +13,5 @@ That suits a day and its month, but here it took the directory's 1.
 
 **Cost.** This hid the gap in `0_0, 0_1, 0_2` beside `0_0, 0_2, 1_0`, and in dates from the first of a month, which needed
 [another fix](shard-formats-hide-gap.md).
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -11,3 +11,5 @@
 **Tests.** `test_empty_shard_does_not_hide_a_gap`, `test_complete_shards_are_joined`.
 
 **Cost.** An empty shard then counts as missing, so one side must not be renumbered around it.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

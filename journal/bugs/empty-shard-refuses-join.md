@@ -14,3 +14,5 @@ equal totals would hide gaps again. Matrices that are in order are left unchange
 **Tests.** `test_differently_divided_sides_may_have_an_empty_file`, `test_fingerprint_of_a_join_covers_an_empty_matrix_as_in_earlier_releases`.
 
 **Cost.** None.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

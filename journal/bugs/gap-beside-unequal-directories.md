@@ -14,3 +14,5 @@ the same rows. Three or more groups whose row counts are equal only after sortin
 **Cost.** Sides that are divided independently into such groups are refused, as single files already were.
 
 **Wrong guess.** We took unequal counts to mean that the sides are divided differently.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

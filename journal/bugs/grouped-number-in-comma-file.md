@@ -12,7 +12,7 @@ such file can be recognized, from one cell instead of its column.
 
 **Cost.** A typed file that mixes `5` and `2.500` needs the option.
 
-**Open.** Without such an integer, the bytes are those that pandas writes for 5.0 with `%.3f`, or for 1.234 by default.
+**Assumption.** Without such an integer, the bytes are those that pandas writes for 5.0 with `%.3f`, or for 1.234 by default.
 `"pier"` is how pyarrow writes every string. No reader can tell the two meanings apart, and a refusal would refuse those
 ordinary files: `test_quotes_and_three_decimals_are_read_as_pandas_writes_them`.
-`test_nonstandard_cell_is_stored_as_intended_or_refused` is expected to fail.
+The manual states that CSV has RFC 4180 quoting and decimal points.

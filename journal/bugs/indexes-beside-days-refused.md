@@ -13,3 +13,5 @@
 **Cost.** `dinov2_{1..4}` beside February 5, 6, 8 and 9 is joined, as `emb_{1..4}` is, although each side may lack a shard.
 
 **Wrong guess.** We assumed that a number in both names is part of a date.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

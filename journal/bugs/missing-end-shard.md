@@ -17,3 +17,5 @@ only if they begin with 0 and 1, no name declares more shards, as `1-of-4` can, 
 **Open: no fix is possible** for `emb_{1,2,3}` beside `meta_{0,1,2}`. One shard of another size, such as a short last one, exposes
 the shift. If all have one size, these are the files of a complete input whose two writers count from 1 and from 0, and a refusal would
 refuse that input. That case of the first test is expected to fail.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -28,3 +28,5 @@ of one size may follow any order of the words. `{0,1}_{0,1}` on both sides may h
 
 **Wrong guesses.** We assumed one partition column, and one file for each key on one side. Removing every word that all names have
 made `de-en` equal to `en-de`. Comparing only the first grouping with equal row counts missed gaps, because it still had a file's hash.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

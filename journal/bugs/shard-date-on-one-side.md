@@ -12,3 +12,5 @@ numbers in every case would refuse indexes beside working days again.
 **Tests.** `test_gap_is_refused_if_only_one_side_has_whole_dates`, `test_equal_dates_are_joined_if_only_one_side_has_whole_dates`.
 
 **Cost.** Indexes 1, 2, 3 beside January 1, 2 and 4 are refused, because they can be days.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -29,3 +29,5 @@ For 208 pairs of naming schemes, with six shards of one row:
 A .npy file has no IDs, so nothing else relates it to a file. Dates and words have no constant step, and no side shows that
 its last shard is missing. So `0, 1, 2` beside January 2, 3 and 5 may lack `3` and January 4, or be three working days.
 Requiring equal names would refuse every such complete input. The case `0, 1` beside `0, 5` of the first test is expected to fail.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

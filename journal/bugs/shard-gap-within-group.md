@@ -11,3 +11,5 @@
 **Tests.** `test_first_and_last_shard_of_one_group_may_not_be_missing`.
 
 **Cost.** A side that counts only some of its groups from 1 must be renamed.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

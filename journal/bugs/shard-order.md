@@ -12,3 +12,5 @@ each meets the matrix of its own number. Two sides that span the same numbers wi
 **Tests.** The first five of `python/tests/test_import_paths.py`.
 
 Sorting the arguments was rejected: it would silently override an order that the user chose.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -16,3 +16,5 @@ compared if their ranges are adjacent.
 **Cost.** Start offsets beside exclusive end offsets are refused if all shards have one size: they are the names of a missing first and last shard.
 
 Sides in different units need [another check](shard-formats-hide-gap.md).
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

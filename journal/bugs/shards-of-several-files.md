@@ -17,3 +17,5 @@ agree. Directories with the row counts of the other side's shards are checked fo
 
 A shard's files need no directory of their own, because they are [grouped by their prefixes](partition-keys-not-paired.md):
 `test_gap_in_shards_of_several_files_is_refused`.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

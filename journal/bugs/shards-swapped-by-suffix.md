@@ -13,3 +13,5 @@ is no abbreviation. A refusal alone would have stopped a complete, consistently 
 **Test.** `test_shards_that_sort_differently_are_joined_by_name`.
 
 **Cost.** Such names also override the order of the arguments, with a message. An unfinished import of them needs `--restart`.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -11,3 +11,5 @@ So did hexadecimal indexes, and dates with a hash.
 must not be paired with one that has other letters, unless it is its prefix, as `val` is of `validation`. Hexadecimal indexes may count from 0 on one side and from 1 on the other.
 
 **Test.** `test_shards_are_not_joined_if_a_first_or_last_one_is_missing`.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -10,6 +10,7 @@ a zone other than UTC. A conversion would need the zone tables of the writer's J
 
 **Test.** `test_value_that_the_legacy_calendar_of_spark_shifts_is_refused`.
 
-**Open.** A file that names no Spark version is read as Parquet defines it, and so are timestamps from 1582 on in a file that
-names no zone. No fix is possible: a writer in Prague and one in UTC produce the same bytes for times that are 136 s apart, and a file
-without a version looks like any other writer's. A refusal would refuse all their exact values. That case of the test is expected to fail.
+**Second fix.** I first accepted timestamps from 1582 on in a file that names no zone, because a writer in Prague and one in UTC produce the
+same bytes for times that are 136 s apart. But that makes the file ambiguous, not right. Its timestamps before 1900 are refused too, even if the writer was in UTC.
+
+**Assumption.** A file that names no Spark version looks like any other writer's, and is read as Parquet defines it.

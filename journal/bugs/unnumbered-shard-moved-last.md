@@ -14,3 +14,5 @@ The pairing of partitions by name had caused it.
 **Cost.** Such keys are joined in the order of the files.
 
 **Wrong guess.** We had tried an unnumbered shard only beside single files.
+
+**Superseded.** [Pairing by name or manifest](../npy-joins.md) replaced this fix and its tests.

@@ -19,6 +19,7 @@ import pyarrow.json
 from .errors import InvalidArgumentError
 
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())
+_UTC_ZONES = ("UTC", "Etc/UTC", "GMT", "+00:00")
 _BYTE_TYPES = (*_STRING_TYPES, pa.binary(), pa.large_binary(), pa.binary_view())
 _JSON_CHUNK_BYTES = 16 << 20
 _JSON_ROW_START = re.compile("{")
@@ -341,6 +342,9 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType, is_text: bool) -> b
         return _is_exact_cast(source.field(0).type, target.field(0).type, is_text)
     if is_text:
         return True
+    # pyarrow takes a time without a zone for UTC, but it may be local to the target's zone.
+    if getattr(target, "tz", None) not in (None, *_UTC_ZONES) and not getattr(source, "tz", None):
+        return False
     if types.is_floating(source) and types.is_floating(target):
         return bool(source.bit_width <= target.bit_width)
     checked_casts = [

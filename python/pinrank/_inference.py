@@ -170,6 +170,8 @@ def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
         array = pa.array(values, pa.uint64())
     # Only the `Timestamp` and `Timedelta` of pandas have these attributes.
     if pa.types.is_timestamp(array.type):
+        if len({getattr(value, "tzinfo", None) is None for value in values if value}) > 1:
+            raise ValueError("some of the timestamps have a time zone, and others have none")
         if any(getattr(value, "nanosecond", 0) for value in values):
             array = pa.array(values, pa.timestamp("ns", array.type.tz))
     elif pa.types.is_duration(array.type) and any(

@@ -327,9 +327,51 @@ def test_column_of_mostly_numbers_is_not_inferred_as_text(importer, text):
     assert fees.to_pylist() == ["40", "120", text.strip('"')]
 
 
-def test_codes_with_a_leading_zero_are_text(importer):
-    write_fees(importer, ["90210", "10001", "02134"])
-    assert importer.import_rows()["fee"].to_pylist() == ["90210", "10001", "02134"]
+@pytest.mark.parametrize("text", ["1,5", "$5", "-1.250,50 €", "12 000", "12%", "(3.5)", ".5"])
+def test_column_of_formatted_numbers_is_not_inferred_as_text(importer, text):
+    write_fees(importer, [f'"{text}"'])
+    importer.assert_refused(f"are numbers, but '{text}' is not a number")
+
+
+def test_decimal_commas_are_read_on_request(importer):
+    importer.write_text("rows.csv", "id;embedding;fee;tags\n1;[1];-1,5;a\n2;[2];1.250;1,5\n")
+    importer.assert_refused("the point in '1.250'", ".", "--decimal-comma")
+    importer.write_text("rows.csv", "id;embedding;fee;tags\n1;[1];-1,5;a\n2;[2];1,250;1,5\n")
+    rows = importer.import_rows(".", "--decimal-comma").select(["fee", "tags"])
+    assert rows.to_pydict() == {"fee": [-1.5, 1.25], "tags": ["a", "1,5"]}
+
+
+@pytest.mark.parametrize(
+    "codes",
+    [["90210", "10001", "02134"], ["+420123456789"], ["1.2.3"], ["10.0.0.1"], ["12-34"], ["-"]],
+)
+def test_codes_are_text(importer, codes):
+    write_fees(importer, codes)
+    assert importer.import_rows()["fee"].to_pylist() == codes
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        ("{1,0.125,NULL}", [1.0, 0.125, None]),
+        (r'{harbour,"old, \"town\"","NULL",""}', ["harbour", 'old, "town"', "NULL", ""]),
+        (r"\xffd8ff", b"\xff\xd8\xff"),
+        ("2024:01:31 12:30:00", datetime.datetime(2024, 1, 31, 12, 30)),
+        ("2024/01/31", datetime.date(2024, 1, 31)),
+    ],
+)
+def test_values_of_postgresql_and_exif_are_merged(importer, cell, expected):
+    rows = create_rows([0], fee=pa.nulls(1, pa.scalar(expected).type))
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    write_fees(importer, ['"' + cell.replace('"', '""') + '"'])
+    importer.run_command("merge", table.name, ".")
+    assert table.get([0]).to_arrow()["fee"].to_pylist() == [expected]
+
+
+@pytest.mark.parametrize("cell", ["{a,,b}", "{a,}", "{{a},{b}}", '{""a"":1}', '{""a}'])
+def test_malformed_postgresql_array_is_refused(importer, cell):
+    write_fees(importer, [f'"{cell}"'])
+    importer.assert_refused("line 2: column 'fee'", ".", "--column=fee=List(Utf8)")
 
 
 @pytest.mark.parametrize(
@@ -394,6 +436,9 @@ def test_time_without_an_offset_needs_a_column_in_utc_on_every_path(importer, va
             write("local")
         write("utc")
         write("plain")
+    times = [datetime.datetime(2027, 1, 10, tzinfo=zone) for zone in (UTC, None)]
+    with pytest.raises(pinrank.InvalidArgumentError, match="others have none"):
+        table.merge({"id": [0, 1], "local": times})
     importer.write_text("feed.csv", "id,local\n0,2027-01-10T18:00:00 America/New_York\n")
     importer.run_command("merge", table.name, "feed.csv")
     assert table.count_rows(where="local = '2027-01-10T23:00:00Z'") == 1

@@ -86,6 +86,7 @@ def test_column_that_the_first_file_lacks_is_refused(create_feed, store_rows, cl
     [
         ([DAY], [EVENING]),
         (pa.array([0.5], pa.float32()), [1234567.89]),
+        (pa.array([EVENING], pa.timestamp("us", "America/New_York")), [EVENING]),
         ([True], [-1]),
         ([7], ["007"]),
         ([[DAY]], [[EVENING]]),

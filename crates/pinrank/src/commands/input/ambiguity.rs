@@ -17,6 +17,9 @@ pub struct TextOptions {
     /// Read the point in a number such as 5.000 as a decimal point
     #[arg(long)]
     pub(super) decimal_point: bool,
+    /// Read the comma in a CSV number such as 1,5 as a decimal separator
+    #[arg(long, conflicts_with = "decimal_point")]
+    pub(super) decimal_comma: bool,
     /// What to do with whitespace around unquoted CSV cells [default: trim if the header has a
     /// space after each delimiter, else refuse it]
     #[arg(long, value_name = "MODE")]
@@ -117,7 +120,8 @@ impl Ambiguities {
         let irregular_number = self.zero_padded_number.as_ref().filter(|_| self.has_short_integer);
         let (offset, number) =
             irregular_number.or(self.grouped_number.as_ref()).filter(|_| !options.decimal_point)?;
-        let may_be_grouped = allows_decimal_comma || irregular_number.is_some();
+        let may_be_grouped =
+            allows_decimal_comma || options.decimal_comma || irregular_number.is_some();
         let is_ambiguous = is_integral(data_type)
             || data_type.is_numeric() && may_be_grouped && !self.has_decimal_point;
         is_ambiguous.then(|| (*offset, create_number_error(number)))

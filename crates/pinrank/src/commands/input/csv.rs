@@ -13,6 +13,7 @@ use itertools::{Itertools, izip};
 
 use super::ambiguity::{TextOptions, Whitespace, check_rows_not_joined, parse_unambiguous_id};
 use super::null_markers::{is_null_cell, is_text_type};
+use super::spelling::replace_decimal_comma;
 use super::text::{BYTE_ORDER_MARK, decode_rows, encode_object, locate_error};
 use super::{Batches, Inspection, Layout, SPLIT_BYTES, SplitSummary};
 
@@ -202,6 +203,10 @@ pub(super) fn read_batches(
             let cells = izip!(&fields, cells, is_quoted).map(|(field, cell, is_quoted)| {
                 let is_text = is_text_type(field.data_type());
                 let is_null = is_null_cell(cell, is_quoted, is_text, options.null_markers);
+                let cell = match options.decimal_comma && field.data_type().is_numeric() {
+                    true => replace_decimal_comma(cell),
+                    false => cell.into(),
+                };
                 (field.as_ref(), (!is_null).then_some(cell))
             });
             Ok((offset, encode_object(cells)?))
@@ -250,7 +255,10 @@ pub(super) fn inspect_rows(
             }
             inspection.check_nested_value(field.name(), cell, options)?;
             if !inspection.typed_columns.contains_key(field.name()) {
-                column.add_untyped(cell);
+                match options.decimal_comma {
+                    true => column.add_untyped(&replace_decimal_comma(cell)),
+                    false => column.add_untyped(cell),
+                }
             }
         }
         summary.row_count += 1;

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 
 use super::ambiguity::Ambiguities;
 use super::json_types::is_float_representable;
+use super::spelling::{is_formatted_number, normalize_time};
 
 /// Stops the inference early for objects whose keys are data.
 const MAX_FIELD_COUNT: usize = 1024;
@@ -66,6 +67,8 @@ enum Kind {
     OtherDate,
     /// Digits with a leading zero, such as 007. They show that the column holds codes.
     Code,
+    /// A number in a CSV cell that is not in JSON's notation, such as 1,5 or $5.
+    FormattedNumber,
     NotTemporal,
 }
 
@@ -194,6 +197,8 @@ impl ValueStatistics {
         let kind = classify_time(trimmed);
         if trimmed.starts_with('0') && trimmed.bytes().all(|byte| byte.is_ascii_digit()) {
             self.add_kind(Kind::Code, text);
+        } else if self.is_untyped && is_formatted_number(trimmed) {
+            self.add_kind(Kind::FormattedNumber, text);
         }
         self.add_kind(kind, text);
         if matches!(kind, Kind::LocalTime | Kind::ZonedTime)
@@ -291,7 +296,7 @@ impl ValueStatistics {
     fn infer_string_type(&self) -> Result<DataType> {
         let count_values =
             |kinds: &[Kind]| kinds.iter().map(|&kind| self.kinds[kind as usize].0).sum::<u64>();
-        if 2 * count_values(&[Kind::Number]) > count_values(&JSON_TYPES)
+        if 2 * count_values(&[Kind::Number, Kind::FormattedNumber]) > count_values(&JSON_TYPES)
             && count_values(&[Kind::Code]) == 0
             && let Some(text) = [Kind::String, Kind::Boolean, Kind::List]
                 .into_iter()
@@ -299,7 +304,7 @@ impl ValueStatistics {
         {
             bail!(
                 "most of its values are numbers, but '{text}' is not a number such as -1234.5; \
-                 leave the cell empty if it has no value"
+                 remove units and thousands separators, and pass --decimal-comma if 1,5 means 1.5"
             );
         }
         let time_count =
@@ -341,7 +346,7 @@ fn classify_time(text: &str) -> Kind {
     {
         return if is_date_with_month_name(text) { Kind::OtherDate } else { Kind::NotTemporal };
     }
-    if !text.is_ascii() || string_to_datetime(&chrono::Utc, &add_seconds(text)).is_err() {
+    if !text.is_ascii() || string_to_datetime(&chrono::Utc, &normalize_time(text)).is_err() {
         return Kind::OtherDate;
     }
     match time {
@@ -362,14 +367,4 @@ fn is_date_with_month_name(text: &str) -> bool {
     year.parse::<u16>().is_ok()
         && rest.iter().all(|time| time.contains(':'))
         && (is_day_and_month(first, second) || is_day_and_month(second, first))
-}
-
-/// Completes a timestamp such as 2024-01-31T12:00Z, which Arrow does not parse.
-pub(super) fn add_seconds(text: &str) -> String {
-    match text.split_at_checked("2024-01-31T12:00".len()) {
-        Some((start, rest)) if start.as_bytes()[13] == b':' && !rest.starts_with(':') => {
-            format!("{start}:00{rest}")
-        }
-        _ => text.to_owned(),
-    }
 }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use pinrank_core::{convert_value, parse_exact_json};
 use serde_json::Value;
 
-use super::inference::add_seconds;
+use super::spelling::normalize_time;
 
 /// Parses the text of an ID, or of a JSON number or string that holds one.
 pub(super) fn parse_id(text: &str) -> Result<i64> {
@@ -146,8 +146,13 @@ impl ExactDecoder {
                 None
             }
             TapeElement::Null => Some(Value::Null),
-            TapeElement::String(index) if matches!(self.data_type, DataType::Timestamp(..)) => {
-                Some(add_seconds(tape.get_string(index)).into())
+            TapeElement::String(index)
+                if matches!(
+                    self.data_type,
+                    DataType::Timestamp(..) | DataType::Date32 | DataType::Date64
+                ) =>
+            {
+                Some(normalize_time(tape.get_string(index)).into())
             }
             TapeElement::String(index) => Some(tape.get_string(index).into()),
             // As a JSON number, a decimal would be rounded to `f64`.

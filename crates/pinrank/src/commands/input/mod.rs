@@ -7,6 +7,7 @@ mod inference;
 mod ipc;
 mod json;
 mod json_types;
+mod layout;
 mod listing;
 mod manifest;
 mod mapping;
@@ -18,6 +19,7 @@ mod parquet;
 mod parquet_pages;
 mod range_index;
 mod spark_calendar;
+mod spelling;
 mod table_formats;
 mod text;
 mod types;
@@ -30,23 +32,23 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use pinrank_core::api::TakedownInfo;
 use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
-use self::listing::{ListedFile, NULL_PARTITION_VALUE, list_input_files};
+use self::layout::Layout;
+pub use self::layout::open_splits;
+use self::listing::NULL_PARTITION_VALUE;
 pub use self::listing::{PartitionColumn, PartitionSource};
-use self::manifest::order_files;
 use self::mapping::map_file;
 pub use self::pairing::{Shard, check_generated_ids, order_matrices};
-use self::table_formats::check_no_descriptors;
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
 pub use self::types::{get_list_item, map_leaf_types, merge_fields};
@@ -102,18 +104,6 @@ pub struct InputFile {
     manifest_line: Option<u64>,
 }
 
-/// What a file's header or footer declares.
-#[derive(Default)]
-struct Layout {
-    ranges: Vec<Range<u64>>,
-    fields: Fields,
-    export: Option<ExportMetadata>,
-    /// A file that another program has derived from an export can have `export` too.
-    is_original_export: bool,
-    range_index: Option<String>,
-    decompressed: Option<Buffer>,
-}
-
 #[derive(Clone)]
 pub struct Split {
     pub file: Arc<InputFile>,
@@ -149,120 +139,6 @@ pub struct SplitSummary {
     ids: Vec<i64>,
     /// The columns of JSON and CSV.
     pub columns: ValueStatistics,
-}
-
-/// Returns the splits of all files, at least one for each, in the order of `manifest` or of their
-/// numbers. The IDs of .npy rows start at `first_id`.
-pub fn open_splits(
-    paths: &[PathBuf],
-    first_id: i64,
-    manifest: Option<&Path>,
-    text_options: TextOptions,
-) -> Result<Vec<Split>> {
-    let files = list_input_files(paths, manifest)?;
-    let layouts = files
-        .par_iter()
-        .map(|file| read_layout(file).with_context(|| file.path.display().to_string()));
-    let layouts: Vec<_> = layouts.collect::<Vec<_>>().into_iter().try_collect()?;
-    let is_matrix = layouts.iter().map(|(format, ..)| matches!(format, Format::Npy { .. }));
-    let order = order_files(&files, &is_matrix.collect_vec(), manifest)?;
-    let files = izip!(order, files, layouts).sorted_by_key(|(position, ..)| position.index);
-    let (mut splits, mut next_id) = (Vec::new(), first_id);
-    for (position, file, (mut format, metadata, layout)) in files {
-        let ListedFile { path, listed_path, mut partition } = file;
-        let Layout { ranges, fields, export, is_original_export, range_index, decompressed } =
-            layout;
-        if let Format::Npy { first_id, row_count, .. } = &mut format {
-            *first_id = next_id;
-            next_id = next_id
-                .checked_add_unsigned(*row_count)
-                .context("the IDs from --first-id exceed int64")?;
-        }
-        let fields = if is_original_export { remove_descriptor_marks(&fields) } else { fields };
-        check_no_descriptors(&fields).with_context(|| path.display().to_string())?;
-        // An export is restored as it was, whatever its directory is called.
-        partition.retain(|column| !is_original_export && fields.find(&column.key).is_none());
-        let range_index = range_index.filter(|name| fields.find(name).is_none());
-        let fingerprint = compute_fingerprint(&metadata, format);
-        let file = Arc::new(InputFile {
-            path,
-            listed_path,
-            format,
-            fingerprint,
-            fields,
-            partition,
-            export,
-            range_index,
-            text_options,
-            decompressed,
-            manifest_line: position.manifest_line,
-        });
-        splits.extend(ranges.into_iter().map(|range| Split { file: file.clone(), range }));
-    }
-    Ok(splits)
-}
-
-fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout)> {
-    let file = File::open(&listed.path)?;
-    let metadata = file.metadata()?;
-    let Some(format) = detect_binary_format(listed)? else {
-        let (format, layout) = read_text_layout(listed, &file)?;
-        return Ok((format, metadata, layout));
-    };
-    let (ranges, batches) = match format {
-        Format::Parquet => return Ok((format, metadata, parquet::read_layout(file)?)),
-        Format::Csv | Format::Json { .. } => unreachable!("the format is binary"),
-        Format::IpcFile => {
-            (ipc::list_splits(&file)?, Some(ipc::read_file_batches(&file, 0..0, None)?))
-        }
-        Format::IpcStream => (divide_range(0, 1), Some(ipc::read_stream_batches(&file)?)),
-        Format::Npy { row_count, .. } => {
-            (divide_range(row_count, SPLIT_BYTES / npy::Matrix::open(file)?.row_bytes), None)
-        }
-    };
-    let batch = batches.and_then(|mut batches| batches.next()).transpose()?;
-    let range_index = batch.as_ref().and_then(|batch| {
-        range_index::parse_name(batch.schema_ref().metadata().get(range_index::METADATA_KEY)?)
-    });
-    let fields =
-        batch.map(|batch| map_leaf_types(batch.schema_ref().fields(), &mut DataType::clone));
-    Ok((
-        format,
-        metadata,
-        Layout { ranges, fields: fields.unwrap_or_default(), range_index, ..Layout::default() },
-    ))
-}
-
-fn read_text_layout(listed: &ListedFile, file: &File) -> Result<(Format, Layout)> {
-    let bytes = map_file(file)?;
-    let decompressed = compression::decompress(&bytes)?;
-    let bytes = decompressed.clone().unwrap_or(bytes);
-    let (format, layout) = match &bytes[..] {
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            bail!("the file is UTF-16, but JSON and CSV must be UTF-8")
-        }
-        [b'P', b'K', 3, 4, ..] => {
-            bail!("the file is a ZIP archive or a workbook; extract it, or save it as CSV")
-        }
-        _ if listed.has_extension(listing::BINARY_EXTENSIONS) => match decompressed {
-            Some(_) => bail!("only JSON and CSV may be compressed; decompress the file first"),
-            None => {
-                bail!("the file does not start with the magic number of Parquet, Arrow IPC or .npy")
-            }
-        },
-        _ if listed.has_extension(listing::CSV_EXTENSIONS) => {
-            (Format::Csv, csv::read_layout(bytes)?)
-        }
-        _ => {
-            let is_document = json::is_document(&bytes);
-            let ranges = match is_document {
-                true => json::list_document_splits(bytes)?,
-                false => divide_range(bytes.len() as u64, SPLIT_BYTES),
-            };
-            (Format::Json { is_document }, Layout { ranges, ..Layout::default() })
-        }
-    };
-    Ok((format, Layout { decompressed, ..layout }))
 }
 
 impl InputFile {
@@ -540,21 +416,6 @@ pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
     vectors
         .map(|vector| Ok(vector?.into_iter().map(|component| component as f32).collect()))
         .collect()
-}
-
-fn detect_binary_format(ListedFile { path, .. }: &ListedFile) -> Result<Option<Format>> {
-    let mut magic = Vec::new();
-    File::open(path)?.take(6).read_to_end(&mut magic)?;
-    Ok(Some(match &magic[..] {
-        [b'P', b'A', b'R', b'1', ..] => Format::Parquet,
-        b"ARROW1" => Format::IpcFile,
-        [0xff, 0xff, 0xff, 0xff, ..] => Format::IpcStream,
-        b"\x93NUMPY" => {
-            let npy::Matrix { row_count, dimension, .. } = npy::Matrix::open(File::open(path)?)?;
-            Format::Npy { first_id: 0, row_count, dimension }
-        }
-        _ => return Ok(None),
-    }))
 }
 
 fn compute_fingerprint(metadata: &std::fs::Metadata, format: Format) -> String {

@@ -10,7 +10,8 @@ use arrow::datatypes::{DataType, Field, Fields, Schema};
 use serde_json::value::RawValue;
 
 use super::json_types::decode_objects;
-use super::{BATCH_BYTES, Batches};
+use super::spelling::{convert_postgres_bytes, parse_postgres_array};
+use super::{BATCH_BYTES, Batches, get_list_item};
 
 pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -59,7 +60,7 @@ pub(super) fn decode_rows(
 
 /// Encodes untyped values as a JSON object.
 pub(super) fn encode_object<'a>(
-    cells: impl Iterator<Item = (&'a Field, Option<&'a str>)>,
+    cells: impl Iterator<Item = (&'a Field, Option<impl AsRef<str>>)>,
 ) -> Result<Vec<u8>> {
     let mut object = vec![b'{'];
     for (field, cell) in cells {
@@ -69,7 +70,7 @@ pub(super) fn encode_object<'a>(
         }
         serde_json::to_writer(&mut object, field.name())?;
         object.push(b':');
-        encode_cell(cell, field.data_type(), &mut object)
+        encode_cell(cell.as_ref(), field.data_type(), &mut object)
             .with_context(|| format!("column '{}'", field.name()))?;
     }
     object.push(b'}');
@@ -86,6 +87,24 @@ fn encode_cell(cell: &str, data_type: &DataType, output: &mut Vec<u8>) -> Result
             "false" | "f" | "0" => output.extend(b"false"),
             _ => bail!("expected true or false, but the value is '{text:.64}'"),
         },
+        DataType::Binary | DataType::LargeBinary | DataType::FixedSizeBinary(_)
+            if let Some(base64) = convert_postgres_bytes(text) =>
+        {
+            serde_json::to_writer(output, &base64)?
+        }
+        _ if let Some(field) = get_list_item(data_type)
+            && let Some(items) = parse_postgres_array(text) =>
+        {
+            output.push(b'[');
+            for (index, item) in items.iter().enumerate() {
+                output.extend((index > 0).then_some(b','));
+                match item {
+                    Some(item) => encode_cell(item, field.data_type(), output)?,
+                    None => output.extend(b"null"),
+                }
+            }
+            output.push(b']');
+        }
         _ if data_type.is_nested() => {
             let value: &RawValue = serde_json::from_str(text).with_context(|| {
                 format!("expected JSON, such as [0.5, 1], but the value is '{text:.64}'")
