@@ -10,6 +10,7 @@ mod huge_pages;
 mod id;
 pub mod ipc;
 mod json;
+pub mod memory_limit;
 mod metrics;
 mod predicate;
 mod scalar;

@@ -5,16 +5,13 @@ mod coordinator;
 pub mod fetch;
 mod flight;
 mod http;
-mod memory_limit;
 mod node;
 mod reply;
 mod request_body;
-pub mod scatter;
-pub mod search;
 mod status;
 mod ticket;
 mod upload_quota;
 
 pub use node::{Node, NodeConfig, TlsPaths};
-pub use search::{LocalDirectory, SearchConfig};
+pub use pinrank_search::{LocalDirectory, RoutingConfig, SearchConfig};
 pub use status::wait_until_ready;

@@ -28,11 +28,11 @@ pub(crate) use self::memory_budget::Reservation;
 use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;
-use crate::memory_limit::get_memory_limit;
-use crate::scatter::SearchCluster;
-use crate::search::SearchConfig;
-use crate::search::placement::run_controller;
 use crate::upload_quota::UploadQuota;
+use pinrank_core::memory_limit::get_memory_limit;
+use pinrank_search::SearchConfig;
+use pinrank_search::run_controller;
+use pinrank_search::scatter::SearchCluster;
 
 const DEFAULT_ID_COLUMN: &str = "id";
 /// What a write keeps of each row until its commit: copies of the ID, and the replaced row's address.

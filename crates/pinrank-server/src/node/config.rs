@@ -11,7 +11,7 @@ use pinrank_index::Kernel;
 use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StorageConfig;
 
-use crate::search::{LocalDirectory, SearchConfig};
+use pinrank_search::{LocalDirectory, SearchConfig};
 
 /// The settings of [`Node::start`](crate::Node::start).
 pub struct NodeConfig {

@@ -26,9 +26,9 @@ pub use self::config::{NodeConfig, TlsPaths};
 use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
 use crate::http::HttpServer;
-use crate::search::SearchNode;
 use crate::status::{self, NodeMonitor};
 use crate::{fetch, flight};
+use pinrank_search::SearchNode;
 
 /// How long a departing node keeps answering while the others learn that it left.
 const DEPARTURE_DELAY: Duration = Duration::from_millis(250);

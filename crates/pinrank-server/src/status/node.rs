@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::problems::{Problem, State};
 use super::{SUMMARY_KEY, Summary, metrics};
 use crate::context::NodeContext;
-use crate::search::{SearchNode, SearchStatus};
+use pinrank_search::{SearchNode, SearchStatus};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than an etcd election, which would otherwise make every coordinator unready at once.

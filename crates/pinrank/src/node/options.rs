@@ -10,7 +10,7 @@ use clap::{Args, ValueEnum};
 use pinrank_catalog::{CatalogConfig, CatalogTls, Credential, Roles};
 use pinrank_core::api::Retention;
 use pinrank_rpc::trace::DEFAULT_SLOW_REQUEST_MS;
-use pinrank_server::scatter::RoutingConfig;
+use pinrank_server::RoutingConfig;
 use pinrank_server::{SearchConfig, TlsPaths};
 use pinrank_storage::{StorageConfig, StoreLocation};
 

@@ -13,7 +13,7 @@ use pinrank_core::{Error, Predicate, Result};
 use pinrank_rpc::{Caller, Role};
 use pinrank_table::{LoadedBars, Pin, RowSource, Snapshot};
 
-use crate::scatter::SearchCluster;
+use pinrank_search::scatter::SearchCluster;
 
 /// A read looks up this many barred IDs at a time, so its memory does not depend on their number.
 const CHUNK_ID_COUNT: usize = 4096;

@@ -16,8 +16,8 @@ use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::SearchCluster;
-use crate::search::protocol::Oversized;
+use pinrank_search::Oversized;
+use pinrank_search::scatter::SearchCluster;
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;

@@ -21,7 +21,7 @@ use pinrank_table::{Pin, Snapshot};
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
 use crate::coordinator::Coordinator;
-use crate::scatter::SearchPermit;
+use pinrank_search::scatter::SearchPermit;
 
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
 
@@ -103,11 +103,11 @@ mod tests {
 
     use super::*;
     use crate::coordinator::read::tests::create_coordinator;
-    use crate::scatter::tests::cluster::{
+    use pinrank_search::protocol::RankRows;
+    use pinrank_search::testing::cluster::{
         TEST_TIMEOUT, TestCluster, add_mock_route, create_config,
     };
-    use crate::scatter::tests::table::TestTable;
-    use crate::search::protocol::RankRows;
+    use pinrank_search::testing::table::TestTable;
 
     /// A queue for repeats outside admission would grow without bound under overload.
     #[tokio::test]

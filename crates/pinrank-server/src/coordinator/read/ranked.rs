@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interactive_size};
+use pinrank_search::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interactive_size};
 
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
 /// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
@@ -301,8 +301,8 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
-    use crate::scatter::tests::cluster::{TEST_TIMEOUT, TestCluster};
-    use crate::scatter::tests::table::TestTable;
+    use pinrank_search::testing::cluster::{TEST_TIMEOUT, TestCluster};
+    use pinrank_search::testing::table::TestTable;
 
     #[test]
     fn slices_are_shorter_for_larger_blobs() {

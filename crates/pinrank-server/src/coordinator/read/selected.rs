@@ -8,7 +8,7 @@ use pinrank_core::{Error, Result};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
-use crate::scatter::SearchCluster;
+use pinrank_search::scatter::SearchCluster;
 
 /// The matching positions of each segment, in the snapshot's order.
 type Matches = Vec<(SegmentRef, RoaringBitmap)>;

@@ -13,12 +13,12 @@ use super::*;
 use crate::context::NodeContext;
 use crate::flight::partitions::plan_partitions;
 use crate::http::create_api_routes;
-use crate::scatter::tests::cluster::{
+use pinrank_search::protocol::{RankRows, TakeRows};
+use pinrank_search::testing::cluster::{
     TEST_TIMEOUT, TestCluster, add_mock_route, create_config, forward_part,
 };
-use crate::scatter::tests::table::TestTable;
-use crate::search::protocol::{RankRows, TakeRows};
-use crate::search::{SearchConfig, SearchNode};
+use pinrank_search::testing::table::TestTable;
+use pinrank_search::{SearchConfig, SearchNode};
 
 /// Returns a coordinator that does not watch revocations, its faults, and a reader.
 pub(super) fn create_coordinator(

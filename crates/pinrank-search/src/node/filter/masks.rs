@@ -1,0 +1,215 @@
+//! The masks of the conditions that a scan cannot evaluate on filter codes, and of predicates that
+//! select rows without ranking them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::quality::RandomState;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use moka::sync::Cache;
+use pinrank_core::{Predicate, Result, TableSchema};
+use pinrank_index::RowMask;
+use pinrank_table::PatchList;
+use roaring::RoaringBitmap;
+
+use super::parser::{MAX_INLINE_TEXT_BYTES, ParsedFilter, hash_schema};
+use super::queue::{CostClass, FilterQueue};
+use super::slots::{FilterSlot, FilterSlotCache};
+use crate::metrics;
+use crate::node::segments::cache::SEGMENT_IDLE_TIMEOUT;
+use crate::node::segments::loaded_segment::LoadedSegment;
+use crate::node::segments::part_segments::PartSegments;
+use crate::node::segments::rows::{SegmentRows, gather_rows};
+
+/// An evaluation of at most this many rows starts without a thread switch.
+const MAX_INLINE_ROW_COUNT: u64 = 4096;
+/// The `Predicate::estimate_cost` of 16 `ILIKE`s. Above it, an evaluation has low priority at once.
+const MAX_NORMAL_COST: u64 = 8192;
+/// Patched rows are read and evaluated in chunks of this many.
+const PATCHED_CHUNK_ROW_COUNT: usize = 8192;
+/// The bound on the filters that are evaluated on a segment before queries reach it.
+const MAX_FREQUENT_FILTER_COUNT: u64 = 128;
+
+pub(crate) struct FilterMaskCache {
+    pub slots: FilterSlotCache,
+    /// Each predicate with a filter that it is part of. The cache admits by frequency of use.
+    frequent_filters: Cache<Predicate, Arc<ParsedFilter>, RandomState>,
+    queue: FilterQueue,
+}
+
+/// One request's use of a predicate.
+pub(crate) struct MaskRequest<'a> {
+    pub filter: &'a Arc<ParsedFilter>,
+    /// All conjuncts of `filter`, or its residual ones.
+    pub predicate: &'a Predicate,
+    pub is_cached: bool,
+    /// Whether a scan will read the masks, in its own row order.
+    pub is_scanned: bool,
+    /// The request fails with `OVERLOADED` if a mask is not cached and earlier evaluations would
+    /// delay it by more than this.
+    pub max_backlog: Duration,
+}
+
+impl FilterMaskCache {
+    pub fn new(capacity_bytes: usize, thread_count: usize) -> Self {
+        let frequent_filters = Cache::builder()
+            .max_capacity(MAX_FREQUENT_FILTER_COUNT)
+            .time_to_idle(SEGMENT_IDLE_TIMEOUT)
+            .build_with_hasher(RandomState::default());
+        let (slots, queue) = (FilterSlotCache::new(capacity_bytes), FilterQueue::new(thread_count));
+        Self { slots, frequent_filters, queue }
+    }
+
+    /// Returns the rows that satisfy the predicate under their patches, for the segments of `loaded`
+    /// at `offsets`. Dropping the future stops its evaluations.
+    pub async fn get_masks(
+        &self,
+        loaded: &PartSegments,
+        offsets: &[usize],
+        request: MaskRequest<'_>,
+    ) -> Result<Vec<Arc<RowMask>>> {
+        let MaskRequest { filter, predicate, .. } = request;
+        if request.is_scanned
+            && filter.text_bytes <= MAX_INLINE_TEXT_BYTES
+            && predicate.estimate_cost() <= MAX_NORMAL_COST
+        {
+            self.frequent_filters.get_with_by_ref(predicate, || filter.clone());
+        }
+        let segments = offsets.iter().map(|&offset| &loaded.segments[offset]);
+        let slots = match request.is_cached {
+            true => self.slots.get_slots(predicate, filter.estimate_memory_bytes(), segments),
+            false => segments.map(|_| Arc::default()).collect(),
+        };
+        let (mut masks, mut evaluations) = (Vec::with_capacity(slots.len()), Vec::new());
+        for (slot, &offset) in slots.iter().zip(offsets) {
+            let (segment, patches) = (&loaded.segments[offset], &loaded.patch_lists[offset]);
+            let guard = slot.mask.try_lock().ok();
+            let last = guard.as_deref().and_then(Option::as_ref).filter(|last| last.0 == *patches);
+            masks.push(last.map(|last| last.1.clone()));
+            if last.is_none() {
+                let schema = &loaded.snapshot.schema;
+                evaluations.push(self.get_mask(&request, schema, slot, segment, patches));
+            }
+        }
+        let mut evaluated = try_join_all(evaluations).await?.into_iter();
+        Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
+    }
+
+    /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
+    /// the evaluations of queries do not queue behind it.
+    pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
+        if segment.row_count() as u64 <= MAX_INLINE_ROW_COUNT {
+            return;
+        }
+        let schema_hash = hash_schema(schema);
+        let filters =
+            self.frequent_filters.iter().filter(|(_, filter)| filter.schema_hash == schema_hash);
+        for (predicate, filter) in &Vec::from_iter(filters) {
+            let slot = self
+                .slots
+                .get_slots(predicate, filter.estimate_memory_bytes(), [segment])
+                .remove(0);
+            let max_backlog = Duration::MAX;
+            let request =
+                MaskRequest { filter, predicate, is_cached: true, is_scanned: true, max_backlog };
+            // A query that uses the filter reports its error.
+            let _ = self.get_mask(&request, schema, &slot, segment, &PatchList::default()).await;
+        }
+    }
+
+    /// Estimates how long the evaluation of an uncached filter would wait.
+    pub fn estimate_backlog(&self) -> Duration {
+        self.queue.estimate_backlog()
+    }
+
+    async fn get_mask(
+        &self,
+        request: &MaskRequest<'_>,
+        schema: &Arc<TableSchema>,
+        slot: &FilterSlot,
+        segment: &Arc<LoadedSegment>,
+        patches: &PatchList,
+    ) -> Result<Arc<RowMask>> {
+        let mut slot = slot.mask.lock().await;
+        let (last_patches, mask) = match &mut *slot {
+            Some(last) => last,
+            None => {
+                slot.insert((PatchList::default(), self.evaluate_rows(request, segment).await?))
+            }
+        };
+        let positions = patches.list_differing_rows(last_patches, request.predicate.columns());
+        if !positions.is_empty() {
+            *mask =
+                self.evaluate_positions(request, schema, segment, patches, mask, positions).await?;
+        }
+        last_patches.clone_from(patches);
+        Ok(mask.clone())
+    }
+
+    /// Returns the mask of `segment` as it was written.
+    async fn evaluate_rows(
+        &self,
+        request: &MaskRequest<'_>,
+        segment: &Arc<LoadedSegment>,
+    ) -> Result<Arc<RowMask>> {
+        metrics::FILTER_EVALUATIONS.inc();
+        let (segment, predicate) = (segment.clone(), request.predicate.clone());
+        segment.usage.filter_columns.lock().extend(predicate.columns());
+        if let SegmentRows::File(rows) = segment.get_rows() {
+            rows.load_filter_columns(predicate.columns()).await?;
+        }
+        let cost_class = classify_cost(&segment, &predicate, segment.row_count() as u64);
+        let is_scanned = request.is_scanned;
+        let evaluation = async move {
+            let matches = segment.evaluate_filter(&predicate).await?;
+            Ok(Arc::new(match is_scanned {
+                true => segment.get_index().create_mask(&matches),
+                false => RowMask::from_selection(&matches),
+            }))
+        };
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+    }
+
+    /// Returns `mask` with `positions` evaluated again under `patches`, so a takedown costs a filter
+    /// only a few rows.
+    async fn evaluate_positions(
+        &self,
+        request: &MaskRequest<'_>,
+        schema: &Arc<TableSchema>,
+        segment: &Arc<LoadedSegment>,
+        patches: &PatchList,
+        mask: &Arc<RowMask>,
+        positions: RoaringBitmap,
+    ) -> Result<Arc<RowMask>> {
+        let (segment, patches, mask) = (segment.clone(), patches.clone(), mask.clone());
+        let (predicate, schema) = (request.predicate.clone(), schema.clone());
+        let cost_class = classify_cost(&segment, &predicate, positions.len());
+        let evaluation = async move {
+            let (segments, patch_lists, mut bits) = ([segment], [patches], Vec::new());
+            let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
+            for rows in rows.chunks(PATCHED_CHUNK_ROW_COUNT) {
+                let batch =
+                    gather_rows(&segments, &patch_lists, &schema, rows, predicate.columns())?;
+                let batch = predicate.expand_projection(&batch)?;
+                let matches = predicate.evaluate_in_steps(&batch, None).await?;
+                let assigned = rows.iter().map(|&(_, position)| position as u32).zip(&matches);
+                bits.extend(
+                    assigned.filter(|&(position, is_match)| mask.contains(position) != is_match),
+                );
+            }
+            Ok(if bits.is_empty() { mask } else { Arc::new(mask.assign_positions(bits)) })
+        };
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+    }
+}
+
+fn classify_cost(segment: &LoadedSegment, predicate: &Predicate, row_count: u64) -> CostClass {
+    if predicate.estimate_cost() > MAX_NORMAL_COST {
+        CostClass::Slow
+    } else if row_count > MAX_INLINE_ROW_COUNT || !segment.is_in_memory() {
+        CostClass::Normal
+    } else {
+        CostClass::Trivial
+    }
+}

@@ -1,0 +1,151 @@
+//! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
+
+mod files;
+mod filter;
+pub(crate) mod scheduler;
+pub(crate) mod segments;
+pub(crate) mod service;
+
+use std::sync::Arc;
+
+use pinrank_catalog::Membership;
+use pinrank_core::Result;
+use pinrank_core::blocking::run_blocking;
+use pinrank_rpc::Router;
+use pinrank_storage::{CacheKind, FileCache, Storage};
+use pinrank_table::Tables;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::filter::live_masks::LiveMaskCache;
+use self::filter::masks::FilterMaskCache;
+use self::scheduler::Scheduler;
+use self::scheduler::speed::SpeedMeter;
+pub use self::segments::cache::SearchStatus;
+use self::segments::cache::SegmentCache;
+use self::segments::loader::SegmentLoader;
+use self::segments::patch_loader::PatchLoader;
+use self::service::SearchService;
+use self::service::ownership::OwnershipTracker;
+use self::service::recovery::Recovery;
+use crate::config::SearchConfig;
+use crate::placement::{AssignmentWatch, GetNodeReport};
+
+/// Masks get this part of the memory budget, and segments the rest.
+const MASK_BUDGET_DIVISOR: usize = 10;
+const MAX_LIVE_MASK_BYTES: usize = 64 << 20;
+
+/// A node's search role. Its background work stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct SearchNode {
+    service: Arc<SearchService>,
+    recovery: Arc<Recovery>,
+    is_ready: watch::Receiver<bool>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 5]>,
+}
+
+impl SearchNode {
+    /// Starts the scan threads, and begins to load the segments that the local node owns.
+    pub async fn start(
+        tables: Tables,
+        storage: Storage,
+        membership: Membership,
+        config: SearchConfig,
+    ) -> Result<Self> {
+        let config = SearchConfig { thread_count: config.thread_count.max(1), ..config };
+        let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
+        let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);
+        let loader = SegmentLoader::new(storage.clone(), &config)?;
+        let scheduler = Scheduler::start(&config, &loader.background_budget)?;
+        let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
+        let thread_count = config.thread_count;
+        let tracker = Arc::new(OwnershipTracker {
+            local_id: membership.local_node().id,
+            assignment: AssignmentWatch::new(tables.catalog().clone(), None),
+            heads: tables.subscribe_heads().await?,
+            segments: segments.clone(),
+            speed: Arc::new(run_blocking(move || Ok(SpeedMeter::new(thread_count))).await?),
+            load_concurrency: config.get_load_concurrency(),
+        });
+        let service = SearchService {
+            patch_loader: PatchLoader::new(tables.patch_files().clone(), segments.clone()),
+            tables,
+            segments,
+            shard_maps: Default::default(),
+            part_cache: Default::default(),
+            live_masks: LiveMaskCache::new(live_mask_bytes),
+            filter_masks: FilterMaskCache::new(
+                mask_budget_bytes - live_mask_bytes,
+                config.thread_count,
+            ),
+            filter_parser: Default::default(),
+            encoding_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
+            scheduler,
+            config,
+        };
+        let service = Arc::new(service);
+        let has_files = service.config.local_directory.is_some();
+        let cache: Arc<dyn FileCache> = service.clone();
+        let kind = if has_files { CacheKind::Disk } else { CacheKind::Memory };
+        storage.register_cache(Arc::downgrade(&cache), kind).await?;
+        let (ready_sender, is_ready) = watch::channel(false);
+        let recovery = Recovery::new(service.clone(), tracker.clone());
+        let tasks = [
+            tokio::spawn(recovery.clone().run()),
+            tokio::spawn(tracker.clone().run(ready_sender)),
+            tokio::spawn(tracker.speed.clone().run_samples()),
+            tokio::spawn(service.segments.clone().run_maintenance()),
+            tokio::spawn(service.clone().run_code_updates(tracker.heads.clone())),
+        ];
+        Ok(Self {
+            service,
+            recovery,
+            is_ready,
+            _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)),
+        })
+    }
+
+    /// Adds the handlers for ranking, finding rows, taking rows, preloading and reports.
+    pub fn add_routes(&self, router: &mut Router) {
+        self.service.add_routes(router);
+        let recovery = self.recovery.clone();
+        router
+            .add(move |request: GetNodeReport| std::future::ready(recovery.create_report(request)));
+    }
+
+    /// Returns whether the node has finished its first attempt to load every segment that it owns.
+    /// It answers correctly before that, too.
+    pub fn is_ready(&self) -> bool {
+        *self.is_ready.borrow()
+    }
+
+    /// Waits until [`Self::is_ready`] is true.
+    pub async fn wait_until_ready(&self) {
+        self.is_ready.clone().wait_for(|is_ready| *is_ready).await.ok();
+    }
+
+    /// Returns what the node holds in memory.
+    pub fn get_status(&self) -> SearchStatus {
+        self.service.segments.get_status()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_file_cache(&self) -> &dyn FileCache {
+        &*self.service
+    }
+
+    #[cfg(test)]
+    pub(crate) fn list_indexes(&self) -> Vec<Arc<pinrank_index::SegmentIndex>> {
+        self.service
+            .segments
+            .list_loaded_segments()
+            .iter()
+            .map(|segment| segment.get_index())
+            .collect()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn count_filter_masks(&self, segment: pinrank_core::FileId) -> usize {
+        self.service.filter_masks.slots.count_slots(segment)
+    }
+}

@@ -1,0 +1,93 @@
+//! Gathers rows within a size limit. A segment's mean row bounds nothing, because a request may
+//! select only its largest rows, and each of them many times.
+
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::compute::concat_batches;
+use pinrank_client::{find_batch_end, measure_array, measure_rows};
+use pinrank_core::Result;
+
+use super::part_segments::PartSegments;
+use super::rows::SegmentRows;
+use crate::protocol::{Bounded, Oversized};
+
+/// The most that is read before the limit is checked again, unless one row is larger.
+const STEP_BYTES: usize = 2 << 20;
+
+impl PartSegments {
+    /// Like [`Self::gather_rows`], unless the rows' mean size exceeds `max_row_bytes`.
+    pub fn gather_bounded_rows(
+        &self,
+        rows: &[(usize, usize)],
+        columns: &[usize],
+        max_row_bytes: Option<usize>,
+    ) -> Result<Bounded<RecordBatch>> {
+        let Some(max_row_bytes) = max_row_bytes.filter(|_| !rows.is_empty()) else {
+            return self.gather_rows(rows, columns).map(Ok);
+        };
+        let max_bytes = max_row_bytes.saturating_mul(rows.len());
+        let sizes = self.measure_reads(rows, columns)?;
+        if let Some(&row_bytes) = sizes.iter().find(|&&size| size > max_bytes.max(STEP_BYTES)) {
+            return Ok(Err(Oversized { row_bytes }));
+        }
+        let (mut batches, mut start, mut byte_count) = (Vec::new(), 0, 0);
+        while start < rows.len() {
+            let end =
+                find_batch_end(start..rows.len(), STEP_BYTES, |rows| sizes[rows].iter().sum());
+            let batch = self.gather_rows(&rows[start..end], columns)?;
+            byte_count += measure_rows(&batch, 0..batch.num_rows());
+            if byte_count > max_bytes {
+                return Ok(Err(Oversized { row_bytes: byte_count.div_ceil(end) }));
+            }
+            batches.push(batch);
+            start = end;
+        }
+        Ok(Ok(concat_batches(batches[0].schema_ref(), &batches)?))
+    }
+
+    /// Returns the memory that gathering each of `rows` takes, without I/O. It includes values that
+    /// a patch replaces, and the other columns of a record in a file.
+    fn measure_reads(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<Vec<usize>> {
+        let schema = self.snapshot.schema.stored_schema().project(columns)?;
+        let mut indexes = Vec::from_iter(0..rows.len());
+        // `gather_rows` refuses a position outside its segment.
+        indexes.retain(|&index| rows[index].1 < self.segments[rows[index].0].row_count());
+        indexes.sort_by_key(|&index| rows[index].0);
+        let mut sizes = vec![0; rows.len()];
+        for indexes in indexes.chunk_by(|&left, &right| rows[left].0 == rows[right].0) {
+            let segment_index = rows[indexes[0]].0;
+            let segment = &self.segments[segment_index];
+            let segment_rows = segment.get_rows();
+            let (mut fixed_bytes, mut arrays) = (0, Vec::new());
+            for (&column, field) in columns.iter().zip(schema.fields()) {
+                match (field.data_type().primitive_width(), &segment_rows) {
+                    (Some(width), _) => fixed_bytes += width,
+                    (None, SegmentRows::Memory(stored)) if column < stored.len() => {
+                        arrays.push(&stored[column])
+                    }
+                    _ => fixed_bytes += measure_array(&new_null_array(field.data_type(), 1), 0..1),
+                }
+            }
+            // Inline values are too short to matter.
+            let patches = (self.patch_lists[segment_index].iter())
+                .filter(|patch| patch.columns.iter().any(|column| columns.contains(column)))
+                .filter_map(|patch| Some((patch.values.get_file()?.id, &patch.positions)));
+            let patches = Vec::from_iter(patches);
+            for &index in indexes {
+                let position = rows[index].1;
+                sizes[index] = fixed_bytes;
+                for array in &arrays {
+                    sizes[index] += measure_array(array, position..position + 1);
+                }
+                if let SegmentRows::File(rows) = &segment_rows {
+                    sizes[index] += rows.file.measure_record(position);
+                }
+                for &(file_id, positions) in &patches {
+                    if positions.contains(position as u32) {
+                        sizes[index] += segment.patches.measure_row(file_id, position as u32)?;
+                    }
+                }
+            }
+        }
+        Ok(sizes)
+    }
+}

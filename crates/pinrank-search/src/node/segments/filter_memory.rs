@@ -1,0 +1,122 @@
+//! Keeps what filters cache in segments within the memory budget.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_core::blocking::run_blocking;
+use tokio::time::sleep;
+
+use super::cache::{Entry, SegmentCache};
+use super::loaded_segment::LoadedSegment;
+use super::rows::SegmentRows;
+use crate::protocol::capacity::FILTER_BYTES_PER_ROW;
+
+/// The widest code of a value.
+const MAX_CODE_BYTES: usize = 8;
+/// New codes may exceed the budget by this part of it, until older ones are evicted.
+const ENCODING_BUDGET_DIVISOR: usize = 8;
+/// The general evaluator's columns and results are evicted like codes that were unused this long.
+const EVALUATOR_IDLE_TIME: Duration = Duration::from_secs(5);
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Memory for codes that are being created.
+pub(crate) struct EncodingReservation<'a> {
+    cache: &'a SegmentCache,
+    byte_count: usize,
+}
+
+impl Drop for EncodingReservation<'_> {
+    fn drop(&mut self) {
+        self.cache.state.lock().encoding_bytes -= self.byte_count;
+    }
+}
+
+impl SegmentCache {
+    /// Waits until other encodings leave room for the codes of `count_values()` values, a number that
+    /// those encodings can lower. Returns `None` if they may not fit beside the scan structures.
+    pub async fn reserve_codes(
+        self: &Arc<Self>,
+        count_values: impl Fn() -> usize,
+    ) -> Option<EncodingReservation<'_>> {
+        let limit_bytes = self.budget_bytes + self.budget_bytes / ENCODING_BUDGET_DIVISOR;
+        loop {
+            if self.count_bytes_above_budget() > 0 {
+                // A cancelled request must not interrupt a move.
+                let cache = self.clone();
+                tokio::spawn(async move { cache.free_excess_memory().await }).await.ok();
+            }
+            {
+                let byte_count = count_values() * MAX_CODE_BYTES;
+                let mut state = self.state.lock();
+                let free_bytes =
+                    limit_bytes.checked_sub(state.count_required_bytes() + byte_count)?;
+                if state.encoding_bytes <= free_bytes {
+                    state.encoding_bytes += byte_count;
+                    return Some(EncodingReservation { cache: self, byte_count });
+                }
+            }
+            sleep(RESERVATION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Drops the least recently used filter data until the segments fit in the budget. Each segment
+    /// keeps [`FILTER_BYTES_PER_ROW`], which count as its required memory.
+    pub async fn evict_filter_data(&self) {
+        let mut excess_bytes = self.count_bytes_above_budget();
+        if excess_bytes == 0 {
+            return;
+        }
+        let segments = self.list_loaded_segments();
+        let evict_data = move || {
+            let mut candidates = Vec::new();
+            for segment in &segments {
+                let columns = segment.filter_codes.list_idle_times().into_iter();
+                candidates.extend(columns.map(|(column, time)| (time, segment, Some(column))));
+                candidates.push((EVALUATOR_IDLE_TIME, segment, None));
+            }
+            candidates.sort_by_key(|&(idle_time, ..)| idle_time);
+            while excess_bytes > 0
+                && let Some((_, segment, column)) = candidates.pop()
+            {
+                let byte_count = segment.count_filter_bytes();
+                if byte_count <= segment.row_count() * FILTER_BYTES_PER_ROW {
+                    continue;
+                }
+                match column {
+                    Some(column) => {
+                        segment.filter_codes.remove_column(&column);
+                        column.mark_unused();
+                    }
+                    None => segment.clear_evaluator_data(),
+                }
+                let freed_bytes = byte_count.saturating_sub(segment.count_filter_bytes());
+                excess_bytes = excess_bytes.saturating_sub(freed_bytes);
+            }
+            Ok(())
+        };
+        run_blocking(evict_data).await.ok();
+    }
+
+    fn count_bytes_above_budget(&self) -> usize {
+        let state = self.state.lock();
+        let entries = state.entries.values().filter(|entry| !entry.is_overflow());
+        entries.map(Entry::count_memory_bytes).sum::<usize>().saturating_sub(self.budget_bytes)
+    }
+}
+
+impl LoadedSegment {
+    fn count_filter_bytes(&self) -> usize {
+        let column_bytes = match self.get_rows() {
+            SegmentRows::File(rows) => rows.count_filter_bytes(),
+            SegmentRows::Memory(_) => 0,
+        };
+        column_bytes + self.filter_cache.memory_bytes() + self.filter_codes.memory_bytes()
+    }
+
+    fn clear_evaluator_data(&self) {
+        self.filter_cache.clear();
+        if let SegmentRows::File(rows) = self.get_rows() {
+            rows.clear_filter_columns();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The loaded segments on which one part of a request runs.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use pinrank_core::Result;
+use pinrank_table::{PatchList, SegmentEntry, Snapshot};
+
+use super::loaded_segment::LoadedSegment;
+use super::patches::PatchPin;
+use super::rows::gather_rows;
+
+/// All segments of a part or consecutive ones, with their snapshot.
+pub(crate) struct PartSegments {
+    pub snapshot: Arc<Snapshot>,
+    /// The number of the part's segments before these.
+    pub offset: usize,
+    /// Whether these are all segments of the part.
+    pub is_complete: bool,
+    /// The index of each segment in the snapshot.
+    pub indexes: Vec<u32>,
+    pub segments: Vec<Arc<LoadedSegment>>,
+    /// The loaded patches of each segment. It is empty under [`Access::Ids`].
+    pub patch_lists: Vec<PatchList>,
+    /// Keeps the values of `patch_lists` loaded.
+    pub patch_pins: Vec<PatchPin>,
+}
+
+impl PartSegments {
+    /// Returns segments whose patches are not loaded.
+    pub fn new(
+        snapshot: Arc<Snapshot>,
+        offset: usize,
+        indexes: Vec<u32>,
+        segments: Vec<Arc<LoadedSegment>>,
+    ) -> Self {
+        let (patch_lists, patch_pins) = Default::default();
+        Self { snapshot, offset, is_complete: false, indexes, segments, patch_lists, patch_pins }
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = &SegmentEntry> {
+        self.indexes.iter().map(|&index| &*self.snapshot.segments[index as usize])
+    }
+
+    /// Returns whether reading rows may wait for a disk.
+    pub fn reads_files(&self) -> bool {
+        self.segments.iter().any(|segment| segment.reads_files())
+    }
+
+    /// Returns `columns` of `rows`, each of which is an index into `segments` and a position.
+    pub fn gather_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<RecordBatch> {
+        gather_rows(&self.segments, &self.patch_lists, &self.snapshot.schema, rows, columns)
+    }
+}

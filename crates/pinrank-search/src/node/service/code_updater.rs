@@ -1,0 +1,53 @@
+//! Folds large patches into filter codes in the background, so that a first search need not wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_core::Result;
+use pinrank_table::{HeadSnapshots, Snapshot};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::SearchService;
+use super::code_filters::MAX_INLINE_VALUE_COUNT;
+use crate::node::segments::filter_codes::CodeRequest;
+use crate::node::segments::part_segments::PartSegments;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+
+impl SearchService {
+    /// Keeps the codes of loaded segments close to the tables' latest versions. Never returns.
+    pub async fn run_code_updates(self: Arc<Self>, heads: watch::Receiver<HeadSnapshots>) {
+        loop {
+            sleep(UPDATE_INTERVAL).await;
+            self.update_all_codes(&heads).await;
+        }
+    }
+
+    pub async fn update_all_codes(&self, heads: &watch::Receiver<HeadSnapshots>) {
+        let snapshots = Vec::from_iter(heads.borrow().values().cloned());
+        for snapshot in &snapshots {
+            // A search that needs the codes tries again, and reports the error.
+            self.update_codes(snapshot).await.ok();
+        }
+    }
+
+    async fn update_codes(&self, snapshot: &Arc<Snapshot>) -> Result<()> {
+        let entries = (0..).zip(snapshot.segments.iter());
+        for (segment_index, entry) in entries.filter(|(_, entry)| !entry.patches.is_empty()) {
+            let Some(segment) = self.segments.find_segment(entry.segment.file.id) else { continue };
+            let (index, codes) = (segment.get_index(), &segment.filter_codes);
+            let columns = codes.list_columns(&snapshot.schema);
+            let request = CodeRequest { index: &index, patches: &entry.patches, columns: &columns };
+            if codes.plan_encoding(request).count_changed_rows(&index)
+                > Some(MAX_INLINE_VALUE_COUNT)
+            {
+                let mut loaded =
+                    PartSegments::new(snapshot.clone(), 0, vec![segment_index], vec![segment]);
+                self.load_patches(&mut loaded).await?;
+                self.encode_columns(&Arc::new(loaded), 0, &index, &columns).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,308 @@
+//! The handlers of the requests that coordinators send to a search node.
+
+pub(crate) mod code_filters;
+pub(crate) mod code_updater;
+pub(crate) mod ownership;
+pub(crate) mod part;
+pub(crate) mod part_cache;
+pub(crate) mod part_route;
+pub(crate) mod preload;
+pub(crate) mod recovery;
+pub(crate) mod targets;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::compute::concat_batches;
+use itertools::Itertools;
+use pinrank_catalog::Revision;
+use pinrank_core::api::RowSelector;
+use pinrank_core::blocking::run_computation;
+use pinrank_core::{Error, FileId, Result};
+use pinrank_index::{Hit, ScanQuery};
+use pinrank_rpc::Router;
+use pinrank_rpc::trace::measure_phase;
+use pinrank_storage::FileCache;
+use pinrank_table::Tables;
+use roaring::RoaringBitmap;
+use tokio::sync::Semaphore;
+
+use self::part::Access;
+use self::part_cache::PartCache;
+use self::part_route::{PartServer, add_part_route};
+use super::files::records::run_record_reads;
+use super::filter::live_masks::LiveMaskCache;
+use super::filter::masks::{FilterMaskCache, MaskRequest};
+use super::filter::parser::FilterParser;
+use super::filter::slots::MIN_USE_COUNT;
+use super::scheduler::Scheduler;
+use super::segments::cache::SegmentCache;
+use super::segments::patch_loader::PatchLoader;
+use crate::Priority;
+use crate::SearchConfig;
+use crate::metrics;
+use crate::node::segments::part_segments::PartSegments;
+use crate::placement::ShardMapCache;
+use crate::protocol::hit_lists::HitLists;
+use crate::protocol::{
+    Bounded, EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows,
+    TakeRows,
+};
+
+/// Takes of at most this many rows run without a thread switch.
+const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
+/// Encoding this many hits, or looking up an ID in a segment a tenth as often, takes about half a
+/// millisecond.
+const MAX_INLINE_HIT_COUNT: usize = 1 << 17;
+/// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
+const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
+
+pub(crate) struct SearchService {
+    pub config: SearchConfig,
+    pub tables: Tables,
+    pub segments: Arc<SegmentCache>,
+    pub patch_loader: PatchLoader,
+    pub shard_maps: ShardMapCache,
+    pub part_cache: PartCache,
+    pub live_masks: LiveMaskCache,
+    pub filter_masks: FilterMaskCache,
+    pub filter_parser: FilterParser,
+    /// Leaves half of the cores to other requests while many segments need filter codes.
+    pub encoding_permits: Arc<Semaphore>,
+    pub scheduler: Scheduler,
+}
+
+impl PartServer for SearchService {
+    fn estimate_backlog(&self) -> Duration {
+        self.scheduler.estimate_backlog() + self.filter_masks.estimate_backlog()
+    }
+
+    fn start_queued_work(&self) {
+        self.scheduler.start_passes();
+    }
+}
+
+impl FileCache for SearchService {
+    fn list_files(&self) -> Vec<FileId> {
+        let segments = self.segments.list_loaded_segments();
+        let patch_files = segments.iter().flat_map(|segment| segment.patches.list_files());
+        patch_files.unique().chain(self.segments.list_segments()).collect()
+    }
+
+    fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
+        // A query can be the vector of any deleted row, also of a segment on another node.
+        self.segments.loader.list_query_samples().iter().for_each(|sample| sample.clear_queries());
+        self.filter_masks.slots.remove_slots(file_ids);
+        for segment in self.segments.list_loaded_segments() {
+            segment.patches.remove_values(file_ids);
+        }
+        self.segments.remove_segments(file_ids)
+    }
+
+    fn remove_query_data(&self, revision: Revision) -> bool {
+        let samples = self.segments.loader.list_query_samples();
+        samples.iter().for_each(|sample| sample.advance_epoch(revision));
+        for segment in self.segments.list_loaded_segments() {
+            if segment.get_index().is_fitted_to_queries() {
+                self.segments.loader.schedule_optimization(&segment);
+            }
+        }
+        !samples.iter().any(|sample| sample.has_aggregates_before(revision))
+    }
+}
+
+impl SearchService {
+    pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        add_part_route(router, self, Self::rank_rows);
+        add_part_route(router, self, Self::take_rows);
+        add_part_route(router, self, Self::find_rows);
+        add_part_route(router, self, Self::find_ids);
+        self.add_preload_routes(router);
+    }
+
+    async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
+        let _timer = (part.operation.priority == Priority::Interactive)
+            .then(|| metrics::PART_SECONDS.start_timer());
+        if let Some((loaded, digest)) = self.part_cache.find_part(part.snapshot, &part.selection) {
+            match self.rank_segments(loaded.clone(), &part.operation).await {
+                Err(_) if loaded.segments.iter().any(|segment| segment.is_damaged()) => {}
+                output => return Ok(PartOutput { digest, output: output? }),
+            }
+        }
+        let rank = |loaded: Arc<PartSegments>| {
+            if loaded.is_complete {
+                self.part_cache.insert_part(&part.selection, &loaded);
+            }
+            self.rank_segments(loaded, &part.operation)
+        };
+        let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
+        if output.len() == 1 {
+            return Ok(PartOutput { digest, output: output.remove(0) });
+        }
+        let parts = output.into_iter().map(|output| output.hit_lists).collect_vec();
+        let is_expensive =
+            parts.iter().map(HitLists::count_hits).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        let quota = part.operation.quota;
+        let merge = run_computation(is_expensive, move || Ok(HitLists::merge_lists(&parts, quota)));
+        Ok(PartOutput { digest, output: RankOutput { hit_lists: merge.await?, rows: None } })
+    }
+
+    async fn rank_segments(
+        &self,
+        loaded: Arc<PartSegments>,
+        operation: &RankRows,
+    ) -> Result<RankOutput> {
+        let targets = measure_phase("masks", self.create_targets(&loaded, operation)).await?;
+        let queries = operation.queries.iter().map(|query| ScanQuery {
+            vector: query.decode_vector(),
+            k: operation.quota,
+            min_score: query.min_score,
+            targets: targets.clone(),
+        });
+        let receivers = self.scheduler.push_queries(queries.collect(), operation.priority)?;
+        let scan = async {
+            let mut hit_lists = Vec::with_capacity(receivers.len());
+            for receiver in receivers {
+                hit_lists.push(receiver.await.ok()?);
+            }
+            Some(hit_lists)
+        };
+        let hit_lists = (measure_phase("scan", scan).await)
+            .ok_or_else(|| Error::internal("a scan pass panicked"))?;
+        if targets.iter().any(|target| target.index.has_failed_read()) {
+            return Err(Error::unavailable("a scan could not read the vectors of a segment"));
+        }
+        let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
+        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT
+            || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;
+        let encode_hits = move || {
+            let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
+            Ok(RankOutput { hit_lists: HitLists::encode(&hit_lists, &loaded.indexes), rows })
+        };
+        run_record_reads(is_expensive, encode_hits).await
+    }
+
+    async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<Bounded<EncodedRows>> {
+        let TakeRows { ref positions, ref columns, max_row_bytes, .. } = part.operation;
+        let take = |loaded: Arc<PartSegments>| {
+            let position_lists = positions.iter().skip(loaded.offset).take(loaded.segments.len());
+            let rows = Vec::from_iter(position_lists.enumerate().flat_map(|(index, positions)| {
+                positions.iter().map(move |&position| (index, position as usize))
+            }));
+            let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT;
+            let columns = columns.clone();
+            run_record_reads(is_expensive, move || {
+                Ok(match loaded.gather_bounded_rows(&rows, &columns, max_row_bytes)? {
+                    Ok(batch) => Ok((batch.schema(), EncodedRows::encode(&batch)?)),
+                    Err(oversized) => Err(oversized),
+                })
+            })
+        };
+        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, take).await?;
+        let mut output: Vec<_> = match output.into_iter().collect() {
+            Ok(output) => output,
+            Err(oversized) => return Ok(PartOutput { digest, output: Err(oversized) }),
+        };
+        if output.len() == 1 {
+            return Ok(PartOutput { digest, output: Ok(output.remove(0).1) });
+        }
+        let batches = output.iter().map(|(schema, rows)| rows.decode(schema.clone()));
+        let batches: Vec<_> = batches.collect::<Result<_>>()?;
+        let batch = concat_batches(&output[0].0, &batches).map_err(Error::from)?;
+        Ok(PartOutput { digest, output: Ok(EncodedRows::encode(&batch)?) })
+    }
+
+    async fn find_rows(self: Arc<Self>, part: Part<FindRows>) -> PartResult<Vec<RoaringBitmap>> {
+        let find = |loaded| self.match_rows(loaded, &part.operation.selector);
+        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, find).await?;
+        Ok(PartOutput { digest, output: output.concat() })
+    }
+
+    async fn match_rows(
+        &self,
+        loaded: Arc<PartSegments>,
+        selector: &RowSelector,
+    ) -> Result<Vec<RoaringBitmap>> {
+        match selector {
+            RowSelector::Ids(ids) => {
+                let (is_expensive, ids) = (is_expensive_lookup(ids, &loaded), ids.clone());
+                let find_positions = move || {
+                    Ok(loaded
+                        .segments
+                        .iter()
+                        .map(|segment| segment.id_index.find_positions(&ids))
+                        .collect())
+                };
+                run_computation(is_expensive, find_positions).await
+            }
+            RowSelector::Predicate(text) => {
+                let (text, schema) = (text.as_str().into(), &loaded.snapshot.schema);
+                let filter = &self.filter_parser.parse_filter(&text, schema).await?;
+                let mut matches = self.match_codes(&loaded, filter).await?;
+                let request = MaskRequest {
+                    filter,
+                    predicate: &filter.predicate,
+                    is_cached: self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT),
+                    is_scanned: false,
+                    // A takedown may wait for this, so it is never refused.
+                    max_backlog: Duration::MAX,
+                };
+                let offsets = matches.iter().positions(Option::is_none).collect_vec();
+                let masks = self.filter_masks.get_masks(&loaded, &offsets, request).await?;
+                let is_expensive =
+                    masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+                let convert_masks = move || {
+                    for (offset, mask) in offsets.into_iter().zip(masks) {
+                        matches[offset] = Some(mask.iter_positions().collect());
+                    }
+                    Ok(matches.into_iter().flatten().collect())
+                };
+                run_computation(is_expensive, convert_masks).await
+            }
+        }
+    }
+
+    /// A takedown waits for this, so it uses no queue, no patch and usually no other thread.
+    async fn find_ids(self: Arc<Self>, part: Part<FindIds>) -> PartResult<Vec<(i64, u32, u32)>> {
+        let find_live_rows = |loaded: Arc<PartSegments>| {
+            let ids = part.operation.ids.clone();
+            run_computation(is_expensive_lookup(&ids, &loaded), move || {
+                let mut rows = Vec::new();
+                for ((segment, entry), &index) in
+                    loaded.segments.iter().zip(loaded.list_entries()).zip(&loaded.indexes)
+                {
+                    let positions = segment.id_index.find_positions(&ids) - &*entry.deleted;
+                    let get_id = |position: u32| segment.id_index.ids()[position as usize];
+                    rows.extend(
+                        positions.iter().map(|position| (get_id(position), index, position)),
+                    );
+                }
+                Ok(rows)
+            })
+        };
+        let PartOutput { digest, output } =
+            self.serve_part(&part, Access::Ids, find_live_rows).await?;
+        Ok(PartOutput { digest, output: output.concat() })
+    }
+}
+
+fn is_expensive_lookup(ids: &[i64], loaded: &PartSegments) -> bool {
+    ids.len() * loaded.segments.len() > MAX_INLINE_HIT_COUNT / 10
+}
+
+/// Returns the value of [`RankOutput::rows`].
+fn encode_attached_rows(
+    loaded: &PartSegments,
+    hit_lists: &[Vec<Hit>],
+    columns: &[usize],
+    attached_count: usize,
+) -> Result<Option<EncodedRows>> {
+    if attached_count == 0 {
+        return Ok(None);
+    }
+    let hits = hit_lists.iter().flat_map(|hits| hits.iter().take(attached_count));
+    let rows = hits.map(|hit| (hit.target_index as usize, hit.position as usize)).collect_vec();
+    let max_row_bytes = MAX_HIT_ROWS_BYTES.checked_div(rows.len());
+    let rows = loaded.gather_bounded_rows(&rows, columns, max_row_bytes)?;
+    rows.ok().as_ref().map(EncodedRows::encode).transpose()
+}

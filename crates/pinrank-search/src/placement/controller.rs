@@ -1,0 +1,202 @@
+//! The elected coordinator that asks the search nodes for reports, and stores the next assignment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pinrank_catalog::{
+    Catalog, Compare, Membership, NodeInfo, Operation, Transaction, encode_value,
+};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{ErrorCode, NodeId, Result};
+use pinrank_rpc::RpcClient;
+use pinrank_table::{HeadSnapshots, Tables};
+use tokio::time::{sleep, timeout};
+
+use super::assignment::{ASSIGNMENT_KEY, Assignment};
+use super::planner::{ClusterView, GetNodeReport, NodeReport, plan_assignment};
+use crate::metrics;
+use crate::protocol::capacity::{BUDGETS_KEY, read_budgets};
+
+/// The time between rounds unless the members change, and the timeout of a report.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// A node that has missed this many rounds gets no new shards, and substitutes serve those that have
+/// no other replica. Rounds in which no node answers do not count: the controller may be cut off.
+const DOWN_ROUND_COUNT: u32 = 4;
+/// After this many, a minute or two, its shards move for good. A restart takes less.
+const GRACE_ROUND_COUNT: u32 = 120;
+
+/// Runs the controller whenever this node is elected. Never returns.
+pub async fn run_controller(tables: &Tables, membership: &Membership, rpc_client: &RpcClient) {
+    let get_report = |address: String, request: GetNodeReport| async move {
+        rpc_client.call(&address, &request, ROUND_INTERVAL).await
+    };
+    let run_rounds = || Controller::default().run_rounds(tables, membership, get_report);
+    tables.catalog().run_as_leader("search-assignment", run_rounds).await
+}
+
+#[derive(Default)]
+pub(crate) struct Controller {
+    view: ClusterView,
+    /// The consecutive rounds that each node has missed.
+    missed_counts: BTreeMap<NodeId, u32>,
+}
+
+impl Controller {
+    /// Never returns. It stores assignments by compare-and-swap, so a second controller is harmless.
+    pub async fn run_rounds<F: Future<Output = Result<NodeReport>>>(
+        mut self,
+        tables: &Tables,
+        membership: &Membership,
+        get_report: impl Fn(String, GetNodeReport) -> F,
+    ) {
+        loop {
+            let Err(error) = self.follow_cluster(tables, membership, &get_report).await;
+            tracing::warn!(%error, "cannot assign shards to search nodes");
+            sleep(ROUND_INTERVAL).await;
+        }
+    }
+
+    async fn follow_cluster<F: Future<Output = Result<NodeReport>>>(
+        &mut self,
+        tables: &Tables,
+        membership: &Membership,
+        get_report: impl Fn(String, GetNodeReport) -> F,
+    ) -> Result<std::convert::Infallible> {
+        let (catalog, heads) = (tables.catalog(), tables.subscribe_heads().await?);
+        let mut members = membership.subscribe();
+        membership.refresh().await?;
+        let mut budgets = read_budgets(catalog).await?;
+        loop {
+            let mut nodes = members.borrow_and_update().to_vec();
+            nodes.retain(|node| node.roles.search);
+            let calls = nodes.iter().map(|node| {
+                let was_missing = self.missed_counts.contains_key(&node.id)
+                    && self.view.find_report(node.id).is_none();
+                get_report(node.address.clone(), GetNodeReport { node_id: node.id, was_missing })
+            });
+            let reports = join_all(calls).await;
+            let stored = catalog.get(ASSIGNMENT_KEY).await?;
+            let revision = stored.as_ref().map_or(0, |entry| entry.mod_revision);
+            // An assignment is only a hint, so one that cannot be decoded is replaced.
+            let previous: Assignment =
+                stored.and_then(|entry| entry.decode().ok()).unwrap_or_default();
+            if reports.iter().any(Result::is_ok) {
+                self.record_reports(&previous, &nodes, reports);
+                self.store_budgets(catalog, &previous, &mut budgets).await?;
+                let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
+                refresh_heads(tables, &mut heads).await;
+                let plan = run_blocking(move || {
+                    add_loads(&mut view, &heads);
+                    let next = plan_assignment(&previous, &view);
+                    Ok((next != previous).then(|| (count_new_moves(&previous, &next), next)))
+                });
+                if let Some((move_count, next)) = plan.await? {
+                    let put = Operation::put(ASSIGNMENT_KEY, encode_value(&next));
+                    let compare = Compare::mod_revision(ASSIGNMENT_KEY, revision);
+                    if catalog.transact(Transaction::new([compare], [put])).await?.succeeded {
+                        metrics::SHARD_MOVES.inc_by(move_count as u64);
+                    }
+                }
+            }
+            timeout(ROUND_INTERVAL, members.changed()).await.ok();
+        }
+    }
+
+    /// Stores the budgets of the live nodes and of the owners in `assignment`, if they have changed.
+    async fn store_budgets(
+        &self,
+        catalog: &Catalog,
+        assignment: &Assignment,
+        stored: &mut BTreeMap<NodeId, usize>,
+    ) -> Result<()> {
+        let mut budgets = stored.clone();
+        budgets.retain(|node, _| assignment.groups.iter().any(|group| group.owners.contains(node)));
+        let reports = self.view.live_nodes.iter();
+        budgets.extend(reports.map(|(&node, (_, report))| (node, report.budget_bytes)));
+        if budgets != *stored {
+            catalog.put(BUDGETS_KEY, encode_value(&budgets)).await?;
+            *stored = budgets;
+        }
+        Ok(())
+    }
+
+    fn record_reports(
+        &mut self,
+        assignment: &Assignment,
+        nodes: &[NodeInfo],
+        reports: Vec<Result<NodeReport>>,
+    ) {
+        let members = assignment.groups.iter().flat_map(|group| group.members.keys().copied());
+        let known_nodes = BTreeSet::from_iter(members.chain(nodes.iter().map(|node| node.id)));
+        let count_miss =
+            |node| (node, self.missed_counts.get(&node).unwrap_or(&0).saturating_add(1));
+        self.missed_counts = known_nodes.into_iter().map(count_miss).collect();
+        let mut last_reports = std::mem::take(&mut self.view.live_nodes);
+        for (node, report) in nodes.iter().zip(reports) {
+            let report = match report {
+                Ok(report) => {
+                    self.missed_counts.remove(&node.id).map(|_| (node.search_group, report))
+                }
+                Err(error) if error.code == ErrorCode::NotFound => None,
+                Err(_) => last_reports
+                    .remove(&node.id)
+                    .filter(|_| self.missed_counts[&node.id] < DOWN_ROUND_COUNT),
+            };
+            self.view.live_nodes.extend(report.map(|report| (node.id, report)));
+        }
+        let live_nodes = nodes.iter().filter(|node| self.view.live_nodes.contains_key(&node.id));
+        self.view.addresses = live_nodes.map(|node| (node.id, node.address.clone())).collect();
+        let awaited = self.missed_counts.iter().filter(|(_, count)| **count < GRACE_ROUND_COUNT);
+        self.view.awaited_nodes = awaited.map(|(&node, _)| node).collect();
+    }
+}
+
+/// A subscription lags behind commits, and a shard that seems to have no rows changes its owner
+/// without a move. An unreadable table keeps its entry, so that it does not stop the assignment.
+async fn refresh_heads(tables: &Tables, heads: &mut HeadSnapshots) {
+    let ids = tables.list_heads().await.unwrap_or_default().into_iter().map(|(_, id)| id);
+    let loads = ids
+        .filter(|id| heads.get(&id.table_id).is_none_or(|head| head.id.version < id.version))
+        .map(|id| timeout(ROUND_INTERVAL, tables.get_snapshot(id)));
+    let snapshots = join_all(loads).await.into_iter().flatten().flatten();
+    heads.extend(snapshots.map(|snapshot| (snapshot.id.table_id, snapshot)));
+}
+
+fn add_loads(view: &mut ClusterView, heads: &HeadSnapshots) {
+    for head in heads.values() {
+        let dimension = head.schema.dimension() as f64;
+        view.loads.add_table(
+            head.segments
+                .iter()
+                .map(|entry| (entry.segment.shard, f64::from(entry.segment.row_count) * dimension)),
+        );
+    }
+}
+
+fn count_new_moves(previous: &Assignment, next: &Assignment) -> usize {
+    let list_moves = |assignment: &Assignment| {
+        let moves = assignment.groups.iter().flat_map(|group| &group.moves);
+        BTreeSet::from_iter(moves.map(|(&shard, pending)| (shard, pending.target)))
+    };
+    list_moves(next).difference(&list_moves(previous)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::cluster::TestCluster;
+    use crate::testing::table::TestTable;
+
+    #[tokio::test]
+    async fn missing_and_stale_heads_are_refreshed() {
+        let cluster = TestCluster::start().await;
+        let mut table = TestTable::create_random(&cluster, &[10]).await;
+        let mut heads = HeadSnapshots::new();
+        for deleted_id in 0..2 {
+            table.delete_rows(|id| id == deleted_id).await;
+            refresh_heads(&cluster.tables, &mut heads).await;
+            assert_eq!(heads[&table.snapshot.id.table_id].id, table.snapshot.id);
+        }
+    }
+}

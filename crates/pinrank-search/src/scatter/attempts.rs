@@ -1,0 +1,214 @@
+//! What one request has tried for each of its shards, and which node it asks next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_table::ShardId;
+use tokio::time::Instant;
+
+use super::remote_node::{Availability, RemoteNode};
+use super::routes::Routes;
+use super::shedding::should_shed;
+use crate::placement::Shard;
+use crate::protocol::Refusal;
+
+/// A request waits this long for an unreachable owner to return, or for a substitute to be assigned.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A coordinator that reaches only its own search role is probably cut off, so it waits just long
+/// enough for the controller to assign a substitute.
+const ISOLATED_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One part of a request.
+pub(super) struct Attempt {
+    pub node: Arc<RemoteNode>,
+    /// Ascending indexes into the request's shards.
+    pub shard_indexes: Vec<usize>,
+    pub waits_for_loads: bool,
+    pub start_time: Instant,
+    pub state: AttemptState,
+}
+
+pub(super) enum AttemptState {
+    Pending,
+    /// The request no longer relies on it, but would still accept its reply.
+    Replaced,
+    Answered,
+    Refused(Refusal),
+}
+
+impl Attempt {
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, AttemptState::Pending | AttemptState::Replaced)
+    }
+
+    fn get_error(&self) -> Option<&Error> {
+        match &self.state {
+            AttemptState::Refused(Refusal::Failed(error)) => Some(error),
+            _ => None,
+        }
+    }
+
+    fn found_loading(&self, shard: ShardId) -> bool {
+        matches!(&self.state, AttemptState::Refused(Refusal::Loading(ids)) if ids.contains(&shard))
+    }
+}
+
+/// A node, as an index into the routes' nodes, with its availability for one shard.
+type Choice = (usize, Availability);
+
+/// Chooses nodes for a request from one view of the cluster.
+pub(super) struct NodeChooser<'a> {
+    pub routes: Arc<Routes>,
+    pub shards: &'a [Shard],
+    pub attempts: &'a [Attempt],
+    /// The search group that the request prefers.
+    pub group_index: usize,
+    /// Both are indexed like the routes' nodes.
+    pub availabilities: Vec<Availability>,
+    pub costs: Vec<Option<f64>>,
+    pub start_time: Instant,
+    pub now: Instant,
+}
+
+impl NodeChooser<'_> {
+    /// Returns attempts for the ascending `shard_indexes`, and removes those that they cover. The
+    /// others must wait. Fails if no node can serve some shard.
+    pub fn assign_shards(&self, shard_indexes: &mut Vec<usize>) -> Result<Vec<Attempt>> {
+        let mut choices = Vec::with_capacity(shard_indexes.len());
+        for index in std::mem::take(shard_indexes) {
+            match self.choose_node(index)? {
+                Some(choice) => choices.push((index, choice)),
+                None => shard_indexes.push(index),
+            }
+        }
+        Ok(self.create_attempts(choices))
+    }
+
+    /// Returns attempts that repeat `shard_indexes` on other replicas, unless one of them has no
+    /// responsive replica left. A hedge to a stalled node would only lengthen its queue.
+    pub fn plan_hedge(&self, shard_indexes: &[usize]) -> Option<Vec<Attempt>> {
+        let choose = |&index: &usize| match self.choose_owner(index)? {
+            (_, Availability::Late | Availability::Unreachable) => None,
+            choice => Some((index, choice)),
+        };
+        Some(self.create_attempts(shard_indexes.iter().map(choose).collect::<Option<_>>()?))
+    }
+
+    fn create_attempts(&self, choices: Vec<(usize, Choice)>) -> Vec<Attempt> {
+        let nodes = &self.routes.nodes;
+        let mut attempts: Vec<Option<Attempt>> = nodes.iter().map(|_| None).collect();
+        for (shard_index, (node_index, availability)) in choices {
+            let attempt = attempts[node_index].get_or_insert_with(|| Attempt {
+                node: nodes[node_index].clone(),
+                shard_indexes: Vec::new(),
+                waits_for_loads: false,
+                start_time: self.now,
+                state: AttemptState::Pending,
+            });
+            attempt.shard_indexes.push(shard_index);
+            attempt.waits_for_loads |= availability >= Availability::Loading;
+        }
+        attempts.into_iter().flatten().collect()
+    }
+
+    fn list_history(&self, shard_index: usize) -> impl Iterator<Item = &Attempt> + Clone {
+        (self.attempts.iter())
+            .filter(move |attempt| attempt.shard_indexes.binary_search(&shard_index).is_ok())
+    }
+
+    /// Returns the best of `nodes` that has not failed the shard and is not working on it.
+    fn choose_among(
+        &self,
+        shard_index: usize,
+        nodes: impl Iterator<Item = usize>,
+    ) -> Option<Choice> {
+        let evaluate_node = |node_index: usize| {
+            let (node, mut availability) =
+                (&self.routes.nodes[node_index], self.availabilities[node_index]);
+            if self.routes.is_unready[node_index] {
+                availability = availability.max(Availability::Recovering);
+            }
+            for attempt in
+                self.list_history(shard_index).filter(|attempt| Arc::ptr_eq(&attempt.node, node))
+            {
+                if attempt.is_running() || attempt.get_error().is_some() {
+                    return None;
+                } else if attempt.found_loading(self.shards[shard_index].id) {
+                    availability = availability.max(Availability::Loading);
+                }
+            }
+            Some((node_index, availability))
+        };
+        let is_better = |other: Choice, preferred: Choice| match other.1 == preferred.1 {
+            true => should_shed(
+                self.shards[shard_index].id,
+                self.costs[preferred.0],
+                self.costs[other.0],
+            ),
+            false => other.1 < preferred.1,
+        };
+        nodes
+            .filter_map(evaluate_node)
+            .reduce(|best, other| if is_better(other, best) { other } else { best })
+    }
+
+    fn choose_owner(&self, shard_index: usize) -> Option<Choice> {
+        self.choose_among(
+            shard_index,
+            self.routes.list_owners(self.shards[shard_index].id, self.group_index),
+        )
+    }
+
+    /// Returns the best node that has not been tried, `None` if the request should wait, or an error
+    /// if no node can serve the shard. It never chooses a node to which the shard is not assigned.
+    fn choose_node(&self, shard_index: usize) -> Result<Option<Choice>> {
+        let is_reachable = |choice: &Choice| choice.1 < Availability::Unreachable;
+        let owner = self.choose_owner(shard_index);
+        if owner.as_ref().is_some_and(is_reachable) {
+            return Ok(owner);
+        }
+        let (history, shard) = (self.list_history(shard_index), self.shards[shard_index].id);
+        let mut running = history.clone().filter(|attempt| attempt.is_running());
+        if running
+            .clone()
+            .any(|attempt| attempt.node.get_ping_availability() < Availability::Unreachable)
+        {
+            return Ok(None);
+        }
+        let target =
+            self.choose_among(shard_index, self.routes.list_holders(shard)).filter(is_reachable);
+        if let Some(choice) = target.map(|(index, _)| (index, Availability::Loading)).or(owner) {
+            return Ok(Some(choice));
+        }
+        // An error that a node returned says more than a failure to reach another.
+        let failure = (history.filter_map(|attempt| Some((attempt.get_error()?, &attempt.node))))
+            .map(|(error, node)| {
+                let is_lost = error.code == ErrorCode::Unavailable
+                    && node.get_ping_availability() > Availability::Ready;
+                (is_lost, error)
+            })
+            .min_by_key(|&(is_lost, error)| (is_lost, error.code == ErrorCode::Unavailable));
+        let can_substitute = |(index, &availability): (usize, &Availability)| {
+            availability < Availability::Unreachable
+                && (Some(index) != self.routes.local_index
+                    || self.now - self.start_time < ISOLATED_TIMEOUT)
+        };
+        let may_get_substitute = failure.is_none_or(|(is_lost, _)| is_lost)
+            && self.availabilities.iter().enumerate().any(can_substitute);
+        if (may_get_substitute || running.next().is_some())
+            && self.now - self.start_time < UNREACHABLE_TIMEOUT
+        {
+            return Ok(None);
+        }
+        Err(failure.map_or_else(
+            || {
+                Error::unavailable(format!(
+                    "no search node answers for shard {}",
+                    shard.get_index()
+                ))
+            },
+            |(_, error)| error.clone(),
+        ))
+    }
+}

@@ -1,0 +1,188 @@
+//! Sends the parts of concurrent requests in shared messages.
+//!
+//! A message batch is one message to each node that has waiting parts. A token bucket limits the rate
+//! of messages: a batch waits only while the bucket is empty and an earlier batch is unanswered. So a
+//! coordinator adds no latency below that rate, and spends a bounded share of a core above it.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_core::Error;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::metrics;
+use super::remote_node::{PendingMessage, RemoteNode};
+use super::reply_budget::ReplyBudget;
+use super::routes::Routes;
+use super::traffic_class::TrafficClass;
+use crate::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
+
+/// Longer than a full batch queue plus a cold load. Hedges and pings react much sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The size of the token bucket, as the time in which it fills. It absorbs bursts of random arrivals.
+const BURST_DURATION: Duration = Duration::from_millis(30);
+
+/// A part's result, with the backlog that its node reported.
+pub(super) type Delivery<T> = (PartResult<T>, Duration);
+
+/// A part with its destination. Dropping the receiver of `sender` cancels it.
+pub(super) struct OutgoingPart<O: Operation> {
+    pub node: Arc<RemoteNode>,
+    pub part: Part<O>,
+    pub shard_count: usize,
+    pub sender: oneshot::Sender<Delivery<O::Output>>,
+}
+
+#[derive(Default)]
+struct GroupChoice {
+    last_index: usize,
+    /// The search group of the message batch that has not left yet.
+    batch_index: Option<usize>,
+}
+
+pub(super) struct MessageBatcher<O: Operation> {
+    queue: mpsc::UnboundedSender<Vec<OutgoingPart<O>>>,
+    group_choice: Arc<Mutex<GroupChoice>>,
+    bulk_budget: ReplyBudget,
+}
+
+impl<O: Operation> MessageBatcher<O> {
+    /// `traffic_class` is that of the parts that are not bulk.
+    pub fn start(traffic_class: TrafficClass, message_interval: Duration) -> Self {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let group_choice: Arc<Mutex<_>> = Arc::default();
+        tokio::spawn(send_batches(traffic_class, message_interval, receiver, group_choice.clone()));
+        Self { queue, group_choice, bulk_budget: ReplyBudget::default() }
+    }
+
+    /// Chooses the group with the least pending work for each node, rotating among equals. All
+    /// requests of one message batch get the same group.
+    pub fn choose_group(
+        &self,
+        Routes { groups, nodes, .. }: &Routes,
+        traffic_class: TrafficClass,
+    ) -> usize {
+        let (choice, group_count) = (&mut *self.group_choice.lock(), groups.len());
+        if let Some(index) = choice.batch_index.filter(|_| !traffic_class.is_bulk()) {
+            return index;
+        }
+        let get_load = |&index: &usize| {
+            let counts = groups[index]
+                .iter()
+                .map(|&node| nodes[node].count_pending_shards(traffic_class) << 8);
+            counts.sum::<usize>().checked_div(groups[index].len()).unwrap_or(usize::MAX)
+        };
+        let indexes = (1..=group_count).map(|offset| (choice.last_index + offset) % group_count);
+        choice.last_index = indexes.min_by_key(get_load).unwrap_or_default();
+        choice.batch_index =
+            choice.batch_index.or((!traffic_class.is_bulk()).then_some(choice.last_index));
+        choice.last_index
+    }
+
+    /// Adds `parts` to the next message batch, or sends each by itself if `traffic_class` is bulk.
+    pub fn send_parts(&self, parts: Vec<OutgoingPart<O>>, traffic_class: TrafficClass) {
+        if !traffic_class.is_bulk() {
+            return drop(self.queue.send(parts));
+        }
+        for part in parts {
+            match part.part.operation.estimate_reply_bytes() {
+                0 => tokio::spawn(send_message(traffic_class, vec![part])),
+                reply_bytes => {
+                    let call = async move { send_message(traffic_class, vec![part]).await };
+                    tokio::spawn(self.bulk_budget.clone().run_call(reply_bytes, call))
+                }
+            };
+        }
+    }
+}
+
+async fn send_batches<O: Operation>(
+    traffic_class: TrafficClass,
+    message_interval: Duration,
+    mut queue: mpsc::UnboundedReceiver<Vec<OutgoingPart<O>>>,
+    group_choice: Arc<Mutex<GroupChoice>>,
+) {
+    let (mut calls, mut next_batch_time) = (JoinSet::new(), Instant::now());
+    while let Some(mut parts) = queue.recv().await {
+        while calls.try_join_next().is_some() {}
+        if Instant::now() < next_batch_time {
+            let all_replies = async { while calls.join_next().await.is_some() {} };
+            timeout_at(next_batch_time, all_replies).await.ok();
+        }
+        group_choice.lock().batch_index = None;
+        parts.extend(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
+        let mut messages: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
+            messages.entry(part.node.id).or_default().push(part);
+        }
+        let now = Instant::now();
+        next_batch_time = next_batch_time.clamp(now - BURST_DURATION, now)
+            + message_interval * messages.len() as u32;
+        for parts in messages.into_values() {
+            calls.spawn(send_message(traffic_class, parts));
+        }
+    }
+}
+
+/// Sends `parts`, which have one destination, and cancels the call once all of them are cancelled.
+/// The message counts as pending even before the future is polled.
+fn send_message<O: Operation>(
+    traffic_class: TrafficClass,
+    parts: Vec<OutgoingPart<O>>,
+) -> impl Future<Output = ()> {
+    let node = parts[0].node.clone();
+    let shard_count = parts.iter().map(|part| part.shard_count).sum();
+    let mut pending = Some(PendingMessage::new(node.clone(), traffic_class, shard_count));
+    let (parts, senders): (Vec<_>, Vec<_>) =
+        parts.into_iter().map(|outgoing| (outgoing.part, Some(outgoing.sender))).unzip();
+    async move {
+        let senders = Mutex::new(senders);
+        let deliver_replies = |mut replies: PartReplies<O::Output>, payload| {
+            if let Some(pending) = pending.take() {
+                pending.record_reply(replies.service_time + replies.backlog);
+            }
+            replies.restore_payload::<O>(payload);
+            for (index, result) in replies.results {
+                if let Some(sender) = senders.lock().get_mut(index).and_then(Option::take) {
+                    sender.send((result, replies.backlog)).ok();
+                }
+            }
+        };
+        let cancellation = poll_fn(|context| {
+            for slot in senders.lock().iter_mut() {
+                // Closed senders are removed: tokio lets a task poll only so many before it yields.
+                slot.take_if(|sender| sender.poll_closed(context).is_ready());
+                if slot.is_some() {
+                    return Poll::Pending;
+                }
+            }
+            Poll::Ready(())
+        });
+        let message = PartMessage { parts, is_bulk: traffic_class.is_bulk() };
+        let call = async {
+            metrics::MESSAGES.inc();
+            metrics::PARTS.inc_by(message.parts.len() as u64);
+            let address = &node.address;
+            node.rpc_client.call_streaming(address, &message, CALL_TIMEOUT, deliver_replies).await
+        };
+        if senders.lock().iter().flatten().all(oneshot::Sender::is_closed) {
+            return;
+        }
+        let error = tokio::select! {
+            biased;
+            outcome = call => outcome.err(),
+            () = cancellation => return,
+        };
+        for sender in senders.into_inner().into_iter().flatten() {
+            let error = error.clone().unwrap_or_else(|| Error::internal("a part got no reply"));
+            sender.send((Err(error.into()), Duration::ZERO)).ok();
+        }
+    }
+}

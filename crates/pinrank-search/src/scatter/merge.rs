@@ -1,0 +1,198 @@
+//! Merges the nodes' hits, and finds the replies whose quota may have cut off a top row.
+
+use std::cmp::Ordering;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use pinrank_core::{Error, Result, compare_ranks};
+use pinrank_index::Hit;
+use pinrank_table::RowAddress;
+
+use super::{RankRequest, Ranking};
+use crate::protocol::{EncodedRows, RankOutput};
+
+/// One node's reply in either round of a ranking.
+pub(super) struct NodeHits {
+    /// Indexes into the shards of the reply's round.
+    pub shard_indexes: Vec<usize>,
+    /// The query of each hit list, in ascending order.
+    pub query_indexes: Arc<[usize]>,
+    /// The part's values of these fields.
+    pub quota: usize,
+    pub attached_count: usize,
+    pub output: RankOutput,
+}
+
+/// Shards that must be ranked again, without a quota, for some queries.
+pub(super) struct Shortfall {
+    pub shard_indexes: Vec<usize>,
+    pub query_indexes: Arc<[usize]>,
+}
+
+/// The unmerged hits of one list. The list whose head ranks first is the greatest.
+struct ListRemainder {
+    head: Hit,
+    reply_index: usize,
+    /// Starts at `head`.
+    hit_indexes: Range<usize>,
+}
+
+impl Ord for ListRemainder {
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_ranks((other.head.score, other.head.id), (self.head.score, self.head.id))
+    }
+}
+
+impl PartialOrd for ListRemainder {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ListRemainder {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for ListRemainder {}
+
+/// The best `k` distinct rows of each query among some replies.
+pub(super) struct MergedHits {
+    pub replies: Vec<NodeHits>,
+    k: usize,
+    /// The rows of each query.
+    row_ranges: Vec<Range<usize>>,
+    scores: Vec<f64>,
+    ids: Vec<i64>,
+    /// The reply index and hit index of each row, if the request has columns.
+    origins: Option<Vec<(usize, usize)>>,
+}
+
+impl MergedHits {
+    pub fn merge(replies: Vec<NodeHits>, request: &RankRequest) -> Self {
+        let (query_count, k) = (request.vectors.len(), request.k);
+        let count_hits = |reply: &NodeHits| reply.output.hit_lists.count_hits();
+        let capacity = (query_count * k).min(replies.iter().map(count_hits).sum());
+        let mut merged = Self {
+            replies,
+            k,
+            row_ranges: Vec::with_capacity(query_count),
+            scores: Vec::with_capacity(capacity),
+            ids: Vec::with_capacity(capacity),
+            origins: (!request.columns.is_empty()).then(|| Vec::with_capacity(capacity)),
+        };
+        (0..query_count).for_each(|query_index| merged.append_query(query_index));
+        merged
+    }
+
+    fn append_query(&mut self, query_index: usize) {
+        let open_list = |(reply_index, reply): (usize, &NodeHits)| {
+            let lists = &reply.output.hit_lists;
+            let hit_indexes =
+                lists.get_range(reply.query_indexes.binary_search(&query_index).ok()?);
+            Some(ListRemainder {
+                head: lists.get_hit(hit_indexes.clone().next()?),
+                reply_index,
+                hit_indexes,
+            })
+        };
+        let mut lists: BinaryHeap<_> =
+            self.replies.iter().enumerate().filter_map(open_list).collect();
+        let (start, mut last_id) = (self.ids.len(), None);
+        if let [list] = lists.as_slice() {
+            self.copy_list(list);
+            lists.clear();
+        }
+        while self.ids.len() - start < self.k
+            && let Some(mut list) = lists.peek_mut()
+        {
+            let (reply, hit) = (&self.replies[list.reply_index], list.head);
+            // Hedges and the second round repeat hits. A repeat has the same score and ID, so it
+            // is adjacent.
+            if last_id.replace(hit.id) != Some(hit.id) {
+                self.scores.push(hit.score);
+                self.ids.push(hit.id);
+                if let Some(origins) = &mut self.origins {
+                    origins.push((list.reply_index, list.hit_indexes.start));
+                }
+            }
+            if list.hit_indexes.len() == 1 {
+                PeekMut::pop(list);
+            } else {
+                let ListRemainder { head, hit_indexes, .. } = &mut *list;
+                hit_indexes.start += 1;
+                *head = reply.output.hit_lists.get_hit(hit_indexes.start);
+            }
+        }
+        self.row_ranges.push(start..self.ids.len());
+    }
+
+    /// Appends the rows of a query that has only one list.
+    fn copy_list(&mut self, ListRemainder { reply_index, hit_indexes, .. }: &ListRemainder) {
+        let (lists, indexes) =
+            (&self.replies[*reply_index].output.hit_lists, hit_indexes.clone().take(self.k));
+        self.scores.extend(indexes.clone().map(|index| lists.get_hit(index).score));
+        self.ids.extend(indexes.clone().map(|index| lists.get_hit(index).id));
+        if let Some(origins) = &mut self.origins {
+            origins.extend(indexes.map(|index| (*reply_index, index)));
+        }
+    }
+
+    /// Returns the score and ID of a query's `k`-th row, if it has that many.
+    pub fn find_kth_row(&self, query_index: usize) -> Option<(f64, i64)> {
+        let index = self.row_ranges[query_index].clone().nth(self.k - 1)?;
+        Some((self.scores[index], self.ids[index]))
+    }
+
+    /// Checks the first round. Every row that a node omitted ranks after the last row that it
+    /// returned, so it can be in the top `k` only if that last row ranks before the `k`-th.
+    pub fn find_shortfalls(&self) -> Vec<Shortfall> {
+        let check_reply = |NodeHits { shard_indexes, quota, output, .. }: &NodeHits| {
+            let is_short = |&query_index: &usize| {
+                let Some(last_index) = output.hit_lists.get_range(query_index).nth(quota - 1)
+                else {
+                    return false;
+                };
+                let last = output.hit_lists.get_hit(last_index);
+                self.find_kth_row(query_index)
+                    .is_none_or(|kth| compare_ranks((last.score, last.id), kth).is_lt())
+            };
+            let query_indexes = (0..self.row_ranges.len()).filter(is_short).collect_vec();
+            (!query_indexes.is_empty()).then(|| Shortfall {
+                shard_indexes: shard_indexes.clone(),
+                query_indexes: query_indexes.into(),
+            })
+        };
+        self.replies.iter().filter_map(check_reply).collect()
+    }
+
+    /// Returns the reply that has the columns of result row `index`, its rows, and the index there.
+    pub fn find_attached_row(&self, index: usize) -> Option<(usize, &EncodedRows, usize)> {
+        let (reply_index, hit_index) = self.origins.as_ref()?[index];
+        let NodeHits { output, attached_count, .. } = &self.replies[reply_index];
+        let row_index = output.hit_lists.find_prefix_index(hit_index, *attached_count)?;
+        Some((reply_index, output.rows.as_ref()?, row_index))
+    }
+
+    /// Removes the result, once no shortfall remains. It has no columns yet.
+    pub fn take_ranking(&mut self, request: &RankRequest) -> Result<Ranking> {
+        let row_counts = self.row_ranges.iter().map(|range| range.len() as u64).collect_vec();
+        if request.min_score.is_none() && !row_counts.iter().all_equal() {
+            return Err(Error::internal(
+                "queries with one filter matched different numbers of rows",
+            ));
+        }
+        let get_address = |&(reply_index, hit_index): &(usize, usize)| {
+            let hit = self.replies[reply_index].output.hit_lists.get_hit(hit_index);
+            let segment = request.snapshot.segments[hit.target_index as usize].segment.file.id;
+            RowAddress { segment, position: hit.position }
+        };
+        let addresses =
+            self.origins.as_deref().unwrap_or_default().iter().map(get_address).collect();
+        let (scores, ids) = (std::mem::take(&mut self.scores), std::mem::take(&mut self.ids));
+        Ok(Ranking { row_counts, scores: scores.into(), ids: ids.into(), addresses, rows: None })
+    }
+}

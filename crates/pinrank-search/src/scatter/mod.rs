@@ -1,0 +1,114 @@
+//! The coordinator's side of search: divides requests among search nodes and merges the replies.
+
+mod attempts;
+mod batcher;
+mod capacity;
+mod concurrency_limit;
+mod coverage;
+mod merge;
+mod metrics;
+mod preload;
+mod quota;
+mod rank;
+mod remote_node;
+mod reply_budget;
+mod routes;
+mod rows;
+mod shedding;
+#[cfg(test)]
+mod tests;
+mod traffic_class;
+
+use std::sync::Arc;
+
+use moka::sync::Cache;
+use parking_lot::Mutex;
+use pinrank_catalog::{Catalog, Membership};
+use pinrank_core::{NodeId, TableId};
+use pinrank_rpc::RpcClient;
+
+use self::concurrency_limit::ConcurrencyLimit;
+pub use self::concurrency_limit::SearchPermit;
+use self::coverage::Scatterer;
+use self::quota::QuotaPolicy;
+pub use self::rank::is_interactive_size;
+pub use self::rank::{RankRequest, Ranking};
+use self::routes::RouteCache;
+use self::traffic_class::TrafficClass;
+pub use crate::Priority;
+use crate::SearchConfig;
+use crate::placement::ShardMapCache;
+use crate::protocol::capacity::Capacity;
+use crate::protocol::{FindIds, FindRows, RankRows, TakeRows};
+
+const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
+const MAX_CAPACITY_COUNT: u64 = 10_000;
+
+/// All search nodes as one service. It ranks, and implements [`pinrank_table::RowSource`] and
+/// [`pinrank_table::Preloader`]. Concurrent requests through its clones share messages.
+#[derive(Clone)]
+pub struct SearchCluster {
+    state: Arc<ClusterState>,
+}
+
+struct ClusterState {
+    catalog: Catalog,
+    routes: Arc<RouteCache>,
+    shard_maps: ShardMapCache,
+    ranks: Scatterer<RankRows>,
+    takes: Scatterer<TakeRows>,
+    finds: Scatterer<FindRows>,
+    id_lookups: Scatterer<FindIds>,
+    write_predicates: Scatterer<FindRows>,
+    prefers_first_group: bool,
+    interactive_limit: ConcurrencyLimit,
+    lookahead_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Each running ranking holds one reference.
+    rankings: Arc<()>,
+    /// By table, the logarithm of K, and priority.
+    quota_policies: Cache<(TableId, u32, Priority), Arc<Mutex<QuotaPolicy>>>,
+    /// What each node last reported, which applies while it is silent.
+    last_capacities: Cache<(NodeId, TableId), Capacity>,
+}
+
+impl SearchCluster {
+    /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
+    /// nothing while it is idle.
+    pub fn new(
+        catalog: Catalog,
+        membership: Membership,
+        rpc_client: RpcClient,
+        config: &SearchConfig,
+    ) -> Self {
+        let routes = Arc::new(RouteCache::new(catalog.clone(), membership, rpc_client));
+        let state = ClusterState {
+            shard_maps: ShardMapCache::default(),
+            ranks: Scatterer::start(routes.clone(), TrafficClass::Search, config),
+            takes: Scatterer::start(routes.clone(), TrafficClass::Lookup, config),
+            finds: Scatterer::start(routes.clone(), TrafficClass::Lookup, config),
+            id_lookups: Scatterer::start(routes.clone(), TrafficClass::IdLookup, config),
+            write_predicates: Scatterer::start(
+                routes.clone(),
+                TrafficClass::WritePredicate,
+                config,
+            ),
+            prefers_first_group: config.prefers_first_group,
+            interactive_limit: ConcurrencyLimit::new(
+                config.routing.max_concurrent_searches,
+                config.interactive_queue_budget,
+            ),
+            lookahead_lock: Arc::default(),
+            rankings: Arc::default(),
+            quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
+            last_capacities: Cache::new(MAX_CAPACITY_COUNT),
+            catalog,
+            routes,
+        };
+        Self { state: Arc::new(state) }
+    }
+
+    /// Returns whether requests may be routed to the node `node_id`.
+    pub(crate) fn has_route_to(&self, node_id: NodeId) -> bool {
+        self.state.routes.get_routes().is_ok_and(|routes| routes.assignment.has_member(node_id))
+    }
+}

@@ -1,0 +1,151 @@
+//! Has search nodes load the files of a version before it is published. If that fails, queries load
+//! them on demand.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
+use pinrank_rpc::Request;
+use pinrank_rpc::trace::continue_request;
+use pinrank_table::{PatchedTable, Preloader, Readiness, SegmentRef, ShardId, Snapshot};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::SearchCluster;
+use super::routes::Routes;
+use crate::protocol::LoadPriority;
+use crate::protocol::{PreloadPatchFiles, PreloadSegments};
+
+/// How long a write waits to read the assignment, or for the first one of a new cluster.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A compaction waits this long for a node that answers pings. Publishing sooner costs only speed.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same, from when another replica has loaded the segments.
+const OTHER_REPLICAS_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[async_trait]
+impl Preloader for SearchCluster {
+    async fn locate_shards(&self) {
+        let mut assignments = self.state.routes.assignment.subscribe();
+        let assigned = async {
+            while self.state.routes.find_assignment().is_none()
+                && assignments.changed().await.is_ok()
+            {}
+        };
+        timeout(ASSIGNMENT_TIMEOUT, assigned).await.ok();
+    }
+
+    fn choose_shard(&self, row_counts: &[u64], first_candidate: ShardId) -> ShardId {
+        let assignment = self.state.routes.assignment.get_assignment().unwrap_or_default();
+        assignment.choose_shard(row_counts, first_candidate)
+    }
+
+    async fn check_capacity(
+        &self,
+        table_id: TableId,
+        schema: &TableSchema,
+        retained: &[SegmentRef],
+        added: &[SegmentRef],
+    ) -> Result<()> {
+        self.check_groups(table_id, schema, retained, added).await
+    }
+
+    async fn check_patch_capacity(&self, table: PatchedTable<'_>) -> Result<()> {
+        self.check_full_disks(table).await
+    }
+
+    async fn preload_segments(
+        &self,
+        table_id: TableId,
+        schema: &Arc<TableSchema>,
+        added: &[SegmentRef],
+        readiness: Readiness,
+    ) {
+        let load_priority = match readiness {
+            Readiness::OneReplica => LoadPriority::NewRows,
+            Readiness::AllReplicas => LoadPriority::Background,
+        };
+        let (mut requested, start_time) = (HashSet::new(), Instant::now());
+        // A shard can get another owner during a long load.
+        while let Ok(routes) = self.state.routes.get_routes() {
+            let loads = (added.iter())
+                .flat_map(|&segment| {
+                    routes.list_owners(segment.shard, 0).map(move |owner| (owner, segment))
+                })
+                .filter(|(owner, segment)| {
+                    requested.insert((routes.nodes[*owner].id, segment.file.id))
+                })
+                .collect_vec();
+            let mut unloaded = HashSet::<_>::from_iter(loads.iter().map(|(_, segment)| *segment));
+            if unloaded.is_empty() {
+                return;
+            }
+            let create_request = |segments: Vec<SegmentRef>| {
+                let shards = segments.iter().map(|segment| segment.shard).collect();
+                PreloadSegments {
+                    table_id,
+                    schema: schema.clone(),
+                    segments,
+                    shards,
+                    load_priority,
+                }
+            };
+            let mut calls = start_preloads(&routes, loads, create_request);
+            let first_loads = async {
+                while !unloaded.is_empty()
+                    && let Some(outcome) = calls.next().await
+                {
+                    for segment in outcome.iter().flatten().flat_map(|request| &request.segments) {
+                        unloaded.remove(segment);
+                    }
+                }
+            };
+            if readiness == Readiness::OneReplica {
+                first_loads.await;
+            } else if timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await.is_err()
+                || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
+            {
+                tracing::warn!(%table_id, "a search node is too slow to load a compacted segment");
+                return;
+            }
+        }
+    }
+
+    async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
+        let Ok(routes) = self.state.routes.get_routes() else { return };
+        let shards = files
+            .iter()
+            .filter_map(|&item| Some((snapshot.find_segment(item.0)?.segment.shard, item)));
+        let loads = shards
+            .flat_map(|(shard, item)| routes.list_owners(shard, 0).map(move |owner| (owner, item)));
+        start_preloads(&routes, loads.unique().collect(), |files| PreloadPatchFiles {
+            schema: snapshot.schema.clone(),
+            files,
+        })
+        .count()
+        .await;
+    }
+}
+
+/// Sends each node one request for its items. `loads` pairs node indexes with items. A call returns
+/// its request if it succeeds, and continues if it is dropped.
+fn start_preloads<T, R: Request<Response = ()>>(
+    routes: &Routes,
+    loads: Vec<(usize, T)>,
+    create_request: impl Fn(Vec<T>) -> R,
+) -> FuturesUnordered<JoinHandle<Option<R>>> {
+    let calls = loads.into_iter().into_group_map().into_iter().map(|(index, items)| {
+        let (node, request) = (routes.nodes[index].clone(), create_request(items));
+        tokio::spawn(continue_request(async move {
+            let outcome = node.preload(&request).await;
+            outcome.inspect_err(|error| tracing::debug!(%error, "preloading failed; queries will load on demand")).ok()?;
+            Some(request)
+        }))
+    });
+    calls.collect()
+}

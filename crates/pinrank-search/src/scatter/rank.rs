@@ -1,0 +1,334 @@
+//! The exact top K of a snapshot, in one round or two.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::ScalarBuffer;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use pinrank_core::blocking::{run_blocking, run_bulk_computation};
+use pinrank_core::{Error, Predicate, Result};
+use pinrank_table::{RowAddress, Snapshot};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+use super::coverage::{Reply, ScatterRequest};
+use super::merge::{MergedHits, NodeHits, Shortfall};
+use super::quota::QuotaPolicy;
+use super::traffic_class::TrafficClass;
+use super::{SearchCluster, metrics};
+use crate::Priority;
+use crate::placement::Shard;
+use crate::protocol::{EncodedRows, RankQuery, RankRows, SegmentSelection};
+
+/// Larger requests have batch priority, whatever they ask for.
+const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
+const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
+/// The replies of a larger request would delay the others of a shared message.
+const MAX_SHARED_HIT_COUNT: usize = 2048;
+/// The columns of a result up to this size return with its hits, which usually saves a round of
+/// takes. See journal/search-columns.md.
+const MAX_ATTACHED_ROW_COUNT: usize = 512;
+const MAX_ATTACHED_BYTES: usize = 256 << 10;
+/// A request is divided into chunks that bound the size of a message.
+const MAX_CHUNK_QUERY_COUNT: usize = 512;
+const MAX_CHUNK_HIT_COUNT: usize = 1 << 20;
+/// A request is spread over groups only in chunks that make a scan compute-bound.
+const MIN_CHUNK_QUERY_COUNT: usize = 48;
+
+/// The input of [`SearchCluster::rank`].
+#[derive(Clone, Debug)]
+pub struct RankRequest {
+    /// The snapshot to search. The caller keeps it pinned.
+    pub snapshot: Arc<Snapshot>,
+    /// The query vectors.
+    pub vectors: Vec<Vec<f32>>,
+    /// The number of rows for each query, at least 1.
+    pub k: usize,
+    /// Rows with a lower score do not match.
+    pub min_score: Option<f64>,
+    /// A SQL predicate that is applied before ranking.
+    pub filter: Option<String>,
+    /// Requests of more than 16 vectors or 16,384 rows always have batch priority.
+    pub priority: Priority,
+    /// The columns that the caller needs for the ranked rows.
+    pub columns: Arc<[usize]>,
+}
+
+/// The output of [`SearchCluster::rank`]: min(`k`, live matching rows) rows for each query in turn,
+/// in rank order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ranking {
+    /// The number of rows of each query.
+    pub row_counts: Vec<u64>,
+    /// The score of each row for its query.
+    pub scores: ScalarBuffer<f64>,
+    /// The ID of each row.
+    pub ids: ScalarBuffer<i64>,
+    /// Where the snapshot stores each row. It is empty if the request has no columns.
+    pub addresses: Vec<RowAddress>,
+    /// The requested columns of a small result. Otherwise the caller takes them.
+    pub rows: Option<RecordBatch>,
+}
+
+impl Ranking {
+    fn concat(rankings: &[Self]) -> Self {
+        fn concat_field<T: Clone>(rankings: &[Ranking], get_field: fn(&Ranking) -> &[T]) -> Vec<T> {
+            Vec::from_iter(rankings.iter().map(get_field)).concat()
+        }
+        Self {
+            row_counts: concat_field(rankings, |ranking| &ranking.row_counts),
+            scores: concat_field(rankings, |ranking| &ranking.scores).into(),
+            ids: concat_field(rankings, |ranking| &ranking.ids).into(),
+            addresses: concat_field(rankings, |ranking| &ranking.addresses),
+            rows: None,
+        }
+    }
+}
+
+impl SearchCluster {
+    /// Returns whether any call of [`Self::rank`] is running.
+    pub fn is_ranking(&self) -> bool {
+        Arc::strong_count(&self.state.rankings) > 1
+    }
+
+    /// Waits for the one permit to rank ahead of a consumer. The hits of many such rankings at once
+    /// would fill the coordinator's link for seconds. See journal/full-scale.md.
+    pub fn acquire_lookahead_permit(&self) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+        self.state.lookahead_lock.clone().lock_owned()
+    }
+
+    /// Returns exactly the best rows for each vector. Dropping the future cancels the scans.
+    pub async fn rank(&self, mut request: RankRequest) -> Result<Ranking> {
+        let _ranking = self.state.rankings.clone();
+        validate_request(&request).await?;
+        let (query_count, k) = (request.vectors.len(), request.k);
+        if !is_interactive_size(query_count, k) {
+            request.priority = Priority::Batch;
+        }
+        if request.priority == Priority::Interactive {
+            metrics::RANKINGS.inc_by(query_count as u64);
+        }
+        let group_count = self.state.routes.get_routes()?.groups.len().max(1);
+        let group_count = if self.state.prefers_first_group { 1 } else { group_count };
+        let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
+        let chunk_length = (query_count.div_ceil(chunk_count))
+            .clamp(1, MAX_CHUNK_QUERY_COUNT)
+            .min(MAX_CHUNK_HIT_COUNT.div_ceil(k));
+        if chunk_length >= query_count {
+            return self.rank_chunk(request).await;
+        }
+        let vectors = std::mem::take(&mut request.vectors);
+        let chunks: Vec<_> = (vectors.chunks(chunk_length))
+            .map(|chunk| {
+                self.rank_chunk(RankRequest { vectors: chunk.to_vec(), ..request.clone() })
+            })
+            .collect();
+        let rankings: Vec<_> = stream::iter(chunks).buffered(2 * group_count).try_collect().await?;
+        run_bulk_computation(true, move || Ok(Ranking::concat(&rankings))).await
+    }
+
+    async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {
+        let request = &Arc::new(request);
+        let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
+        let shards = &self.state.shard_maps.get_shards(snapshot).shards;
+        let policy_key = (snapshot.id.table_id, k.ilog2(), request.priority);
+        let create_policy = || Arc::new(QuotaPolicy::new(k, request.priority).into());
+        let shared_policy = self.state.quota_policies.get_with(policy_key, create_policy);
+        let policy = *shared_policy.lock();
+        let attaches_columns = self.can_attach_columns(request);
+        let plan_part = |row_count: u64| {
+            let share = row_count as f64 / snapshot.summary.row_count as f64;
+            (
+                policy.compute_quota(k, share),
+                usize::from(attaches_columns) * policy.count_attached_rows(k, share),
+            )
+        };
+        let all_queries = (0..query_count).collect();
+        let replies =
+            self.run_round(request, shards, all_queries, |_| request.min_score, plan_part).await?;
+        let mut merged =
+            process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await?;
+        let shortfalls = merged.find_shortfalls();
+        let repeated_queries: HashSet<_> =
+            shortfalls.iter().flat_map(|shortfall| shortfall.query_indexes.iter()).collect();
+        shared_policy.lock().record_outcome(k, query_count, repeated_queries.len());
+        if !shortfalls.is_empty() {
+            metrics::SECOND_ROUNDS.inc_by(repeated_queries.len() as u64);
+            merged = self.run_second_round(request, shards, merged, shortfalls).await?;
+        }
+        if request.columns.is_empty() {
+            return merged.take_ranking(request);
+        }
+        if !attaches_columns {
+            return process_hits(request, move |request| merged.take_ranking(request)).await;
+        }
+        let ranking = merged.take_ranking(request)?;
+        let needs_take =
+            (0..ranking.ids.len()).any(|index| merged.find_attached_row(index).is_none());
+        metrics::TAKES.inc_by(needs_take.into());
+        shared_policy.lock().record_take(needs_take);
+        let rows = self.gather_columns(request, &merged, &ranking.addresses).await?;
+        Ok(Ranking { rows, ..ranking })
+    }
+
+    fn can_attach_columns(
+        &self,
+        RankRequest { snapshot, vectors, k, columns, .. }: &RankRequest,
+    ) -> bool {
+        let row_count = vectors.len().saturating_mul(*k);
+        !columns.is_empty()
+            && row_count <= MAX_ATTACHED_ROW_COUNT
+            && row_count * self.estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
+    }
+
+    /// Returns the columns of the result's rows, unless it has none or they are too large. It takes
+    /// those that no reply has.
+    async fn gather_columns(
+        &self,
+        RankRequest { snapshot, columns, .. }: &RankRequest,
+        merged: &MergedHits,
+        addresses: &[RowAddress],
+    ) -> Result<Option<RecordBatch>> {
+        if addresses.is_empty() {
+            return Ok(None);
+        }
+        let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
+        // Only the replies that contribute a row are sources. The taken rows follow them.
+        let (mut sources, mut source_indexes) = (Vec::new(), vec![None; merged.replies.len()]);
+        let (mut rows, mut missing_indexes) = (vec![(0, 0); addresses.len()], Vec::new());
+        for (index, row) in rows.iter_mut().enumerate() {
+            let Some((reply_index, source, row_index)) = merged.find_attached_row(index) else {
+                missing_indexes.push(index);
+                continue;
+            };
+            let source_index = *source_indexes[reply_index].get_or_insert_with(|| {
+                sources.push(source);
+                sources.len() - 1
+            });
+            *row = (source_index, row_index);
+        }
+        let taken_rows;
+        if !missing_indexes.is_empty() {
+            let missing = missing_indexes.iter().map(|&index| addresses[index]).collect_vec();
+            let max_row_bytes = Some(MAX_ATTACHED_BYTES / missing.len());
+            match self.take_bounded_rows(snapshot, &missing, columns, max_row_bytes).await? {
+                Ok(batch) => taken_rows = EncodedRows::encode(&batch)?,
+                Err(_) => return Ok(None),
+            }
+            for (row_index, index) in missing_indexes.into_iter().enumerate() {
+                rows[index] = (sources.len(), row_index);
+            }
+            sources.push(&taken_rows);
+        }
+        EncodedRows::gather(schema, sources, &rows).map(Some)
+    }
+
+    async fn run_second_round(
+        &self,
+        request: &Arc<RankRequest>,
+        shards: &[Shard],
+        merged: MergedHits,
+        shortfalls: Vec<Shortfall>,
+    ) -> Result<MergedHits> {
+        // K rows are known to reach this score, so no row below it is in the result.
+        let get_min_score = |query_index| {
+            merged.find_kth_row(query_index).map(|(score, _)| score).or(request.min_score)
+        };
+        let attached_count = usize::from(self.can_attach_columns(request)) * request.k;
+        let rounds =
+            shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
+                let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();
+                self.run_round(request, &shards, query_indexes, get_min_score, |_| {
+                    (request.k, attached_count)
+                })
+                .await
+            });
+        let second_replies = try_join_all(rounds).await?;
+        let replies =
+            merged.replies.into_iter().chain(second_replies.into_iter().flatten()).collect();
+        process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await
+    }
+
+    /// `plan_part` returns the quota and the number of attached rows for a part's live row count.
+    async fn run_round(
+        &self,
+        request: &RankRequest,
+        shards: &[Shard],
+        query_indexes: Arc<[usize]>,
+        get_min_score: impl Fn(usize) -> Option<f64>,
+        plan_part: impl Fn(u64) -> (usize, usize),
+    ) -> Result<Vec<NodeHits>> {
+        let create_query =
+            |&index: &usize| RankQuery::new(&request.vectors[index], get_min_score(index));
+        let queries: Arc<[_]> = query_indexes.iter().map(create_query).collect();
+        let plan_part = |shard_indexes: &[usize]| {
+            plan_part(shard_indexes.iter().map(|&index| shards[index].live_row_count).sum())
+        };
+        let filter = request.filter.as_deref().map(Arc::from);
+        let create_part = |shard_indexes: &[usize]| {
+            let ids = shard_indexes.iter().map(|&index| shards[index].id).collect();
+            let (quota, attached_count) = plan_part(shard_indexes);
+            let operation = RankRows {
+                filter: filter.clone(),
+                queries: queries.clone(),
+                quota,
+                priority: request.priority,
+                columns: request.columns.clone(),
+                attached_count,
+            };
+            (SegmentSelection::Shards { ids, excluded: Arc::default() }, operation)
+        };
+        let is_interactive = request.priority == Priority::Interactive;
+        let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
+        let traffic_class = if is_small { TrafficClass::Search } else { TrafficClass::BulkScan };
+        let scatter_request = ScatterRequest { snapshot: &request.snapshot, shards, traffic_class };
+        let start_time = Instant::now();
+        let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;
+        // A second round asks only a few nodes, so it would hide a queue on the others.
+        if let Some(backlog) = replies.iter().map(|reply| reply.backlog).max()
+            && is_interactive
+            && shards.len() == self.state.shard_maps.get_shards(&request.snapshot).shards.len()
+        {
+            let now = Instant::now();
+            self.state.interactive_limit.record_ranking(now - start_time, backlog, now);
+        }
+        let create_hits = |Reply { shard_indexes, output, .. }| {
+            let (query_indexes, (quota, attached_count)) =
+                (query_indexes.clone(), plan_part(&shard_indexes));
+            NodeHits { shard_indexes, query_indexes, quota, attached_count, output }
+        };
+        Ok(replies.into_iter().map(create_hits).collect())
+    }
+}
+
+/// Runs `process`, whose time is proportional to the rows of `request`.
+async fn process_hits<T: Send + 'static>(
+    request: &Arc<RankRequest>,
+    process: impl FnOnce(&RankRequest) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let request = request.clone();
+    let is_expensive = request.vectors.len() * request.k > MAX_INTERACTIVE_HIT_COUNT;
+    run_bulk_computation(is_expensive, move || process(&request)).await
+}
+
+/// Returns whether a request is small enough for interactive priority.
+pub fn is_interactive_size(query_count: usize, k: usize) -> bool {
+    query_count <= MAX_INTERACTIVE_QUERY_COUNT
+        && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
+}
+
+/// Refuses bad input. Search nodes parse the filter, unless the snapshot has no rows.
+async fn validate_request(request: &RankRequest) -> Result<()> {
+    if request.k == 0 {
+        return Err(Error::invalid_argument("k is 0, but must be at least 1"));
+    }
+    let schema = request.snapshot.schema.clone();
+    request.vectors.iter().try_for_each(|vector| schema.validate_query(vector))?;
+    match request.filter.clone().filter(|_| request.snapshot.summary.row_count == 0) {
+        Some(filter) => run_blocking(move || Predicate::parse(&filter, &schema).map(drop)).await,
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,135 @@
+//! The stored assignment of shards, resolved to the search nodes that are members now.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_catalog::{Catalog, Membership, NodeInfo};
+use pinrank_core::{Error, NodeId, Result};
+use pinrank_rpc::RpcClient;
+use pinrank_table::ShardId;
+
+use super::remote_node::RemoteNode;
+use super::traffic_class::ClassLatencies;
+use crate::placement::{Assignment, AssignmentWatch};
+
+/// Compaction jobs reach hundreds of workers in turn, and the catalog sends every move of a shard to
+/// each one that still watches.
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Routes {
+    pub assignment: Arc<Assignment>,
+    members: Arc<Vec<NodeInfo>>,
+    /// Sorted by ID. The other fields and the methods name a node by its index here.
+    pub nodes: Vec<Arc<RemoteNode>>,
+    /// Whether each node is one of [`Assignment::unready_nodes`].
+    pub is_unready: Vec<bool>,
+    /// The coordinator itself, if it is a search node.
+    pub local_index: Option<usize>,
+    /// For each group, the owner of each shard.
+    owners: Vec<Vec<Option<u16>>>,
+    /// The members of each group.
+    pub groups: Vec<Vec<usize>>,
+}
+
+impl Routes {
+    /// Lists the owners of `shard`, starting with the one in group `group_index`.
+    pub fn list_owners(&self, shard: ShardId, group_index: usize) -> impl Iterator<Item = usize> {
+        let groups = self.owners.iter().cycle().skip(group_index).take(self.owners.len());
+        groups.filter_map(move |owners| owners[shard.get_index()].map(usize::from))
+    }
+
+    /// Lists the owners of `shard` and the targets of its moves, with repetitions.
+    pub fn list_holders(&self, shard: ShardId) -> impl Iterator<Item = usize> {
+        self.assignment.list_holders(shard).filter_map(|node_id| self.find_index(node_id))
+    }
+
+    pub fn find_index(&self, node_id: NodeId) -> Option<usize> {
+        self.nodes.binary_search_by_key(&node_id, |node| node.id).ok()
+    }
+}
+
+pub(super) struct RouteCache {
+    pub assignment: Arc<AssignmentWatch>,
+    membership: Membership,
+    rpc_client: RpcClient,
+    latencies: Arc<ClassLatencies>,
+    current: Mutex<Arc<Routes>>,
+    empty_assignment: Arc<Assignment>,
+}
+
+impl RouteCache {
+    pub fn new(catalog: Catalog, membership: Membership, rpc_client: RpcClient) -> Self {
+        let is_worker = !membership.local_node().roles.coordinator;
+        let assignment = AssignmentWatch::new(catalog, is_worker.then_some(WORKER_IDLE_TIMEOUT));
+        let (latencies, current, empty_assignment) = Default::default();
+        Self { assignment, membership, rpc_client, latencies, current, empty_assignment }
+    }
+
+    /// Returns the current routes, or `UNAVAILABLE` if there is no search node.
+    pub fn get_routes(&self) -> Result<Arc<Routes>> {
+        let routes = &mut *self.current.lock();
+        let members = self.membership.get_nodes();
+        let assignment =
+            self.assignment.get_assignment().unwrap_or_else(|| self.empty_assignment.clone());
+        if !(Arc::ptr_eq(&routes.members, &members) && Arc::ptr_eq(&routes.assignment, &assignment))
+        {
+            *routes = Arc::new(self.create_routes(routes, assignment, members));
+        }
+        match routes.nodes.is_empty() {
+            true => Err(Error::unavailable("no live node has the search role")),
+            false => Ok(routes.clone()),
+        }
+    }
+
+    /// Returns `None` until the assignment has been read, and while the cluster's first search nodes
+    /// wait for their shards.
+    pub fn find_assignment(&self) -> Option<Arc<Assignment>> {
+        let assignment = self.assignment.get_assignment()?;
+        (!assignment.groups.is_empty() || self.get_routes().is_err()).then_some(assignment)
+    }
+
+    fn create_routes(
+        &self,
+        previous: &Routes,
+        assignment: Arc<Assignment>,
+        members: Arc<Vec<NodeInfo>>,
+    ) -> Routes {
+        let get_node = |member: &NodeInfo| {
+            let known = previous.find_index(member.id).map(|index| &previous.nodes[index]);
+            known.filter(|node| node.address == member.address).cloned().unwrap_or_else(|| {
+                if self.membership.local_node().roles.coordinator {
+                    self.rpc_client.keep_connected(&member.address);
+                }
+                Arc::new(RemoteNode {
+                    id: member.id,
+                    address: member.address.clone(),
+                    rpc_client: self.rpc_client.clone(),
+                    latencies: self.latencies.clone(),
+                    delay: Mutex::default(),
+                    activities: Default::default(),
+                    has_left: false.into(),
+                })
+            })
+        };
+        let nodes = members.iter().filter(|member| member.roles.search).map(get_node).collect();
+        let mut routes =
+            Routes { assignment: assignment.clone(), members, nodes, ..Routes::default() };
+        routes.local_index = routes.find_index(self.membership.local_node().id);
+        routes.is_unready =
+            routes.nodes.iter().map(|node| assignment.unready_nodes.contains(&node.id)).collect();
+        for node in previous.nodes.iter().filter(|node| routes.find_index(node.id).is_none()) {
+            node.has_left.store(true, Ordering::Relaxed);
+        }
+        for group in &assignment.groups {
+            let find_index = |&node_id: &NodeId| routes.find_index(node_id);
+            let owners = group.owners.iter().map(|owner| Some(find_index(owner)? as u16)).collect();
+            let members = group.members.keys().filter_map(find_index).collect();
+            routes.owners.push(owners);
+            routes.groups.push(members);
+        }
+        routes
+    }
+}

@@ -1,0 +1,10 @@
+//! Search nodes and a coordinator in one process, over loopback sockets, against brute force.
+
+mod capacity;
+mod exactness;
+mod faults;
+mod fixtures;
+mod loading;
+mod memory;
+mod recovery;
+mod simulation;
