@@ -18,7 +18,7 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, Vectors, encode_request
+from ._encoding import RowIds, Vectors
 from ._pandas import convert_to_pandas
 from .client import _WRITE_CANCELLATION, Client
 from .client import connect as connect_blocking
@@ -182,24 +182,27 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         **options: Unpack[ReadOptions],
     ) -> AsyncResult:
         """Find exactly the best `k` rows for each query, in rank order."""
-        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score, **options}
-        return await self._read_rows(fields, vectors)
+        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score}
+        return await self._read_rows(fields, options, vectors)
 
     async def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> AsyncResult:
         """Read the rows `ids` in that order, omitting those that do not exist."""
-        return await self._read_rows({"ids": ids, **options})
+        return await self._read_rows({"ids": ids}, options)
 
     async def scan(self, **options: Unpack[ReadOptions]) -> AsyncResult:
         """Read every matching row, in an order that is fixed for each version."""
-        return await self._read_rows({"scan": True, **options})
+        return await self._read_rows({"scan": True}, options)
 
     count_rows = _wrap_method(Reader.count_rows)
     get_schema = _wrap_method(Reader.get_schema)
 
     async def _read_rows(
-        self, fields: Mapping[str, object], vectors: Vectors | None = None
+        self,
+        fields: Mapping[str, object],
+        options: Mapping[str, object],
+        vectors: Vectors | None = None,
     ) -> AsyncResult:
-        request = encode_request({**fields, **self.blocking._selector}, vectors)
+        request = self.blocking._encode_read(fields, options, vectors)
         connection = self.blocking._get_connection()
         stream = await _wait_for_call(functools.partial(connection.start_read, request))
         assert stream is not None

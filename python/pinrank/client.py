@@ -185,12 +185,12 @@ def connect(
         urls = _read_default("urls", "PINRANK_URL")
     if token is None:
         token = _read_default("token", "PINRANK_TOKEN")
-    if isinstance(urls, str):
-        urls = [url.strip() for url in urls.split(",")]
-    tls_ca = tls_ca or os.environ.get("PINRANK_TLS_CA") or None
+    urls = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else list(urls)
+    uses_tls = any(str(url).startswith("grpc+tls://") for url in urls)
+    tls_ca = tls_ca or (uses_tls and os.environ.get("PINRANK_TLS_CA")) or None
     # A reconnection reads the file again, possibly in another working directory.
     tls_ca = tls_ca and Path(tls_ca).absolute()
-    client = Client(partial(_native.Client, list(urls), token, tls_ca, retry_timeout, buffer_bytes))
+    client = Client(partial(_native.Client, urls, token, tls_ca, retry_timeout, buffer_bytes))
     client._connection = client._open_connection(is_lazy=False)
     return client
 

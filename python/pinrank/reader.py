@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from . import _native
 from ._encoding import RowIds, Vectors, encode_request
+from .errors import InvalidArgumentError
 from .result import Result
 
 if TYPE_CHECKING:
@@ -27,6 +28,18 @@ if TYPE_CHECKING:
         offset: int | None
         limit: int | None
         timeout_ms: int | None
+
+
+_READ_OPTIONS = (
+    "where",
+    "columns",
+    "references",
+    "version",
+    "tag",
+    "offset",
+    "limit",
+    "timeout_ms",
+)
 
 
 class Reader:
@@ -59,16 +72,16 @@ class Reader:
         vectors of the rows `vector_ids`. Rows that score below `min_score` are omitted, and the
         result's `row_counts` has the number that remain for each query.
         """
-        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score, **options}
-        return self._read_rows(fields, vectors)
+        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score}
+        return self._read_rows(fields, options, vectors)
 
     def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> Result:
         """Read the rows `ids` in that order, omitting those that do not exist."""
-        return self._read_rows({"ids": ids, **options})
+        return self._read_rows({"ids": ids}, options)
 
     def scan(self, **options: Unpack[ReadOptions]) -> Result:
         """Read every matching row, in an order that is fixed for each version."""
-        return self._read_rows({"scan": True, **options})
+        return self._read_rows({"scan": True}, options)
 
     def count_rows(
         self, where: str | None = None, *, version: int | None = None, tag: str | None = None
@@ -83,9 +96,22 @@ class Reader:
         schema = pa.record_batch(self._get_connection().describe_result(request)).schema
         return schema.remove_metadata()
 
-    def _read_rows(self, fields: Mapping[str, object], vectors: Vectors | None = None) -> Result:
-        request = encode_request({**fields, **self._selector}, vectors)
-        return Result(self._get_connection().read_rows(request))
+    def _read_rows(
+        self,
+        fields: Mapping[str, object],
+        options: Mapping[str, object],
+        vectors: Vectors | None = None,
+    ) -> Result:
+        return Result(self._get_connection().read_rows(self._encode_read(fields, options, vectors)))
+
+    def _encode_read(
+        self, fields: Mapping[str, object], options: Mapping[str, object], vectors: Vectors | None
+    ) -> tuple[str, bytes, int]:
+        if unknown_names := options.keys() - _READ_OPTIONS:
+            raise InvalidArgumentError(
+                f"unknown field `{min(unknown_names)}`; a read takes {', '.join(_READ_OPTIONS)}"
+            )
+        return encode_request({**fields, **options, **self._selector}, vectors)
 
     def _get_connection(self) -> _native.Client:
         return self._client._get_connection()

@@ -26,8 +26,8 @@ pub fn convert_to_status(error: Error) -> Status {
         ErrorCode::SnapshotExpired | ErrorCode::LeaseLost => Code::FailedPrecondition,
         ErrorCode::Conflict => Code::Aborted,
         ErrorCode::CommitUnknown => Code::Unknown,
-        ErrorCode::Overloaded => Code::ResourceExhausted,
-        ErrorCode::Unavailable => Code::Unavailable,
+        // Arrow's C++ client reports `RESOURCE_EXHAUSTED` as an invalid request.
+        ErrorCode::Overloaded | ErrorCode::Unavailable => Code::Unavailable,
         ErrorCode::DeadlineExceeded => Code::DeadlineExceeded,
         ErrorCode::DataCorrupted => Code::DataLoss,
         ErrorCode::Unauthenticated => Code::Unauthenticated,

@@ -1,19 +1,22 @@
-//! The form of the requests that the server hands out, as Flight tickets and HTTP page tokens.
+//! The JSON of read requests: the fields that each call accepts, and the form of the requests that
+//! the server hands out.
 //!
-//! Both are text that ends with the request's JSON object, so a truncated one is invalid. As JSON
+//! Flight tickets and HTTP page tokens are text that ends with the request's JSON object, so a truncated one is invalid. As JSON
 //! numbers their vectors could be longer than the client's own. So they form one URL-safe string,
 //! in which each is the base64 of its little-endian components, or a list of decimals.
 
+use arrow_flight::FlightDescriptor;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use itertools::Itertools;
 use pinrank_core::api::{
-    MAX_QUERY_COUNT, MAX_REQUEST_BYTES, ReadRequest, parse_json, parse_json_with_field,
+    IdSyntax, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, ReadRequest, parse_json, parse_json_with_field,
 };
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::plan::OpenRead;
-use serde::Serialize;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 
 const VECTOR_SEPARATOR: &str = "~";
 const COMPONENT_SEPARATOR: &str = "_";
@@ -34,6 +37,15 @@ struct Ticket {
     request: ReadRequest,
 }
 
+/// The only fields that a request with a page token may have.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NextPageRequest {
+    #[serde(rename = "page_token")]
+    _page_token: IgnoredAny,
+    limit: Option<u64>,
+}
+
 pub(crate) async fn encode_ticket(mut request: ReadRequest) -> Result<Vec<u8>> {
     let encoded_vectors = take_encoded_vectors(&mut request).await?;
     let json = serde_json::to_vec(&Ticket { encoded_vectors, request }).map_err(Error::internal)?;
@@ -46,12 +58,64 @@ pub(crate) async fn parse_ticket(json: Bytes) -> Result<ReadRequest> {
     run_computation(json.len() > MAX_INLINE_BYTES, move || {
         let (mut request, vectors): (ReadRequest, Option<String>) =
             parse_json_with_field("request", &json, MAX_REQUEST_BYTES, "encoded_vectors")?;
-        if let Some(vectors) = vectors {
-            request.vectors = Some(decode_vectors("encoded_vectors", &vectors)?);
+        refuse_partitions(&request)?;
+        if request.ticket_lease.is_some() && request.version.is_none() {
+            return Err(Error::invalid_argument("ticket_lease requires version"));
+        }
+        if let Some(vectors) = vectors
+            && request.vectors.replace(decode_vectors("encoded_vectors", &vectors)?).is_some()
+        {
+            return Err(Error::invalid_argument("at most one of vectors and encoded_vectors is allowed"));
         }
         Ok(request)
     })
     .await
+}
+
+/// Parses the descriptor of `GetFlightInfo` or `GetSchema`.
+pub(crate) async fn parse_descriptor(descriptor: &FlightDescriptor) -> Result<ReadRequest> {
+    let json = get_command(descriptor)?.clone();
+    run_computation(json.len() > MAX_INLINE_BYTES, move || parse_client_request(&json)).await
+}
+
+/// Returns the JSON of `descriptor`.
+pub(crate) fn get_command(descriptor: &FlightDescriptor) -> Result<&Bytes> {
+    if !descriptor.path.is_empty() {
+        return Err(Error::invalid_argument("the descriptor has a path; use only a JSON command"));
+    }
+    Ok(&descriptor.cmd)
+}
+
+/// Parses the body of an HTTP search: a read request, or a [`NextPageRequest`].
+pub(crate) async fn parse_search_body(json: Bytes) -> Result<OpenRead> {
+    run_computation(json.len() > MAX_INLINE_BYTES, move || {
+        let request = IdSyntax::SafeInteger.apply_during(|| parse_client_request(&json))?;
+        let Some(token) = &request.page_token else {
+            return refuse_partitions(&request).map(|()| OpenRead::new(request));
+        };
+        let subject = "page_token continues the first page's request unchanged";
+        let NextPageRequest { limit, .. } = parse_json(subject, &json)?;
+        let mut open = parse_page_token(token)?;
+        open.request.limit = limit.or(open.request.limit);
+        Ok(open)
+    })
+    .await
+}
+
+/// Parses a request that the server has not handed out.
+fn parse_client_request(json: &[u8]) -> Result<ReadRequest> {
+    let request: ReadRequest = parse_json("request", json)?;
+    if request.ticket_lease.is_some() {
+        return Err(Error::invalid_argument("ticket_lease is for the tickets of DoGet; use lease"));
+    }
+    Ok(request)
+}
+
+fn refuse_partitions(request: &ReadRequest) -> Result<()> {
+    match request.partitions {
+        Some(_) => Err(Error::invalid_argument("partitions is for Flight's GetFlightInfo")),
+        None => Ok(()),
+    }
 }
 
 pub(crate) async fn encode_page_token(mut open: OpenRead) -> Result<String> {
@@ -63,19 +127,18 @@ pub(crate) async fn encode_page_token(mut open: OpenRead) -> Result<String> {
     Ok(token)
 }
 
-pub(crate) async fn parse_page_token(token: String) -> Result<OpenRead> {
-    run_computation(token.len() > MAX_INLINE_BYTES, move || {
-        let (vectors, request) = token.rsplit_once(VECTOR_SEPARATOR).unzip();
-        let json = BASE64_URL_SAFE_NO_PAD
-            .decode(request.unwrap_or(&token))
-            .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
-        let mut open: OpenRead = parse_json("page_token", &json)?;
-        if let Some(vectors) = vectors {
-            open.request.vectors = Some(decode_vectors("page_token", vectors)?);
-        }
-        Ok(open)
-    })
-    .await
+/// A page token is the request for the next page. It needs no signature, because its holder could
+/// send that request, and renew its lease, without it.
+fn parse_page_token(token: &str) -> Result<OpenRead> {
+    let (vectors, request) = token.rsplit_once(VECTOR_SEPARATOR).unzip();
+    let json = BASE64_URL_SAFE_NO_PAD
+        .decode(request.unwrap_or(token))
+        .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
+    let mut open: OpenRead = parse_json("page_token", &json)?;
+    if let Some(vectors) = vectors {
+        open.request.vectors = Some(decode_vectors("page_token", vectors)?);
+    }
+    Ok(open)
 }
 
 /// Refuses to hand out a request of `byte_count` bytes that the server would not accept.

@@ -13,26 +13,6 @@ from support.oracle import search_rows
 PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
 
 
-@pytest.fixture
-def send_request(cluster):
-    def send(method, path, node_index=0, token=cluster.token, headers=(), **options):
-        headers = {"authorization": f"Bearer {token}", **dict(headers)}
-        url = cluster.nodes[node_index]["http"] + path
-        return requests.request(method, url, headers=headers, timeout=60, **options)
-
-    return send
-
-
-@pytest.fixture
-def search_table(send_request, table_name):
-    def search(node_index=0, **body):
-        response = send_request("POST", f"/v1/tables/{table_name}/search", node_index, json=body)
-        assert response.status_code == 200, response.text
-        return response.json()
-
-    return search
-
-
 def assert_error(response, status, code):
     assert (response.status_code, response.json()["code"]) == (status, code)
     assert response.json()["message"].startswith(f"{code}: ")
@@ -117,6 +97,46 @@ def test_large_ids_round_trip_as_strings(client, table_name, search_table, send_
     create_table(client, table_name, create_rows(ids, QUERIES[:3]))
     send_request("POST", "/v1/actions/delete", json={"table": table_name, "ids": [str(ids[1])]})
     assert search_table(scan=True)["rows"] == [{"id": str(ids[0])}, {"id": str(ids[2])}]
+
+
+@pytest.mark.parametrize("row_id", [2**53, -(2**53), 1296235439699984600])
+def test_number_that_may_be_a_rounded_id_is_refused(table, stock_client, send_request, row_id):
+    def list_requests(value):
+        search_path, ids = f"/v1/tables/{table.name}/search", [1000, value]
+        yield search_path, {"ids": ids}
+        yield search_path, {"vector_ids": [value], "k": 1}
+        yield "/v1/actions/update", {"ids": ids, "values": {"caption": "new"}}
+        yield "/v1/actions/merge", {"rows": [{"id": value, "caption": "new"}]}
+        for action in ["delete", "take_down", "list_takedowns", "lift_takedown", "erase"]:
+            yield f"/v1/actions/{action}", {"ids": ids}
+
+    version = table.upsert(generate_photos(1).set_column(0, "id", [[row_id]])).version
+    for path, body in list_requests(row_id):
+        response = send_request("POST", path, json={"table": table.name, **body})
+        assert_error(response, 400, "INVALID_ARGUMENT")
+        assert "as a string" in response.json()["message"]
+    assert table.describe()["version"] == version
+
+    assert get_ids(stock_client.read_rows(table=table.name, ids=[row_id])) == [row_id]
+    rows = [{"id": row_id, "caption": "exact"}]
+    assert stock_client.call_action("merge", table=table.name, rows=rows)["row_count"] == 1
+    for path, body in list_requests(str(row_id)):
+        assert send_request("POST", path, json={"table": table.name, **body}).status_code == 200
+
+
+def test_replies_have_only_ids_that_can_be_sent_back(table, send_request):
+    def call_action(action, **body):
+        return send_request("POST", f"/v1/actions/{action}", json={"table": table.name, **body})
+
+    ids = [str(-(2**53)), 1 - 2**53, 2**53 - 1, str(2**53)]
+    assert (
+        call_action("merge", rows=[{"id": row_id, "caption": ""} for row_id in ids]).json()[
+            "absent_ids"
+        ]
+        == ids
+    )
+    call_action("take_down", ids=ids)
+    assert call_action("list_takedowns").json()["takedowns"][0]["ids"] == ids
 
 
 def test_errors_have_a_status_and_a_code(table, table_name, send_request):

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import urlopen
 
-import pyarrow as pa
 import pytest
+from pyarrow import flight
 
 import pinrank
 from support.cluster import Cluster, is_listening, wait_until
@@ -51,7 +51,7 @@ def test_stalled_streams_leave_memory_for_small_searches(private_cluster, large_
             streams.append(batch_client.open_stream(table="photos", columns=["*"], **request))
 
     for request in [{"vectors": QUERIES, "k": 1000}, {"vectors": QUERIES[:1], "k": 120}]:
-        with pytest.raises(pa.ArrowException, match="OVERLOADED"):
+        with pytest.raises(flight.FlightUnavailableError, match="OVERLOADED: "):
             open_streams(**request)
     assert len(editor_client.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 120
     for stream in streams:

@@ -95,6 +95,11 @@ impl Client {
             (true, true) => {
                 return Err(Error::invalid_argument("the URLs mix grpc:// and grpc+tls://"));
             }
+            (true, false) if options.tls.is_some() => {
+                return Err(Error::invalid_argument(
+                    "a TLS authority is given, but grpc:// URLs use no TLS; use grpc+tls://",
+                ));
+            }
             (true, false) => None,
             (false, true) => Some(options.tls.map_or_else(|| ClientTls::load(None), Ok)?),
         };

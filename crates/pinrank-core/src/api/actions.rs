@@ -552,6 +552,7 @@ pub struct CreateTable {
 
 /// The `app_metadata` of the last message of a `DoPut` stream.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommitMarker {
     /// Whether to commit the stream.
     pub commit: bool,

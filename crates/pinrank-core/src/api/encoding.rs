@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+use super::id_syntax::{IdSyntax, MIN_INEXACT_ID};
 use super::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
 use crate::json::escape_reserved_key;
 use crate::schema::MAX_COLUMN_COUNT;
@@ -150,7 +151,7 @@ struct RowId(i64);
 
 impl Serialize for RowId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() && self.0.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS {
+        if serializer.is_human_readable() && self.0.unsigned_abs() >= MIN_INEXACT_ID {
             return serializer.collect_str(&self.0);
         }
         serializer.serialize_i64(self.0)
@@ -163,8 +164,14 @@ impl<'de> Deserialize<'de> for RowId {
             return i64::deserialize(deserializer).map(Self);
         }
         let json = Box::<RawValue>::deserialize(deserializer)?;
-        let id = json.get().trim_matches('"').parse().map(Self);
-        id.map_err(|_| de::Error::custom(format!("row ID {:.64} is not an int64", json.get())))
+        let text = json.get();
+        let id = (text.trim_matches('"').parse())
+            .map_err(|_| de::Error::custom(format!("row ID {text:.64} is not an int64")))?;
+        if !text.starts_with('"') {
+            let outcome = IdSyntax::get_active().check_number(id);
+            outcome.map_err(|error| de::Error::custom(error.message))?;
+        }
+        Ok(Self(id))
     }
 }
 

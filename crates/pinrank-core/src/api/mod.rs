@@ -5,6 +5,7 @@ mod actions;
 mod call_fields;
 mod encoding;
 mod erasure;
+mod id_syntax;
 mod read;
 mod results;
 
@@ -13,5 +14,6 @@ pub use actions::*;
 pub use call_fields::parse_json_with_field;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
 pub use erasure::*;
+pub use id_syntax::IdSyntax;
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};
 pub use results::*;

@@ -206,6 +206,9 @@ impl ReadRequest {
             _ => {}
         }
         match (self.query_count(), self.k) {
+            (None, None) if self.omitted_queries != [0, 0] => {
+                Some("omitted_queries requires vectors or vector_ids".into())
+            }
             (None, None) => None,
             (None, Some(_)) => Some("k requires vectors or vector_ids".into()),
             (Some(_), None) => Some("k is required".into()),

@@ -4,8 +4,11 @@
 //! a plain string would store that encoding in a string column, instead of getting an error.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::fmt;
 
+use serde::Deserializer;
+use serde::de::{self, MapAccess, Visitor};
+use serde_json::map::Entry;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
@@ -62,7 +65,8 @@ pub fn parse_exact_json(subject: &str, text: &str) -> Result<Value> {
 
 /// Parses `text`, whatever its keys are. [`Value`]'s own parser reserves one.
 pub fn parse_json_value(text: &str) -> serde_json::Result<Value> {
-    parse_value(escape_reserved_key(text).trim_ascii_start(), 0, false)
+    let text = escape_reserved_key(text);
+    parse_value(serde_json::from_str::<&RawValue>(&text)?.get(), 0, false)
 }
 
 /// Appends a NUL to the reserved key, which a [`RawValue`] refuses. [`parse_value`] removes it.
@@ -87,16 +91,34 @@ fn parse_value(text: &str, depth: usize, tags_numbers: bool) -> serde_json::Resu
     } else if text.starts_with('[') {
         serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(parse_child).collect()
     } else if text.starts_with('{') {
-        let mut members = Vec::from_iter(serde_json::from_str::<HashMap<String, &RawValue>>(text)?);
-        // Each value is a slice of `text`, so this restores their order.
-        members.sort_unstable_by_key(|(_, json)| json.get().as_ptr());
-        members
-            .into_iter()
-            .map(|(key, json)| Ok((unescape_reserved_key(key), parse_child(json)?)))
-            .collect()
+        let mut members = Map::new();
+        for (key, json) in serde_json::Deserializer::from_str(text).deserialize_map(MemberVisitor)? {
+            match members.entry(unescape_reserved_key(key)) {
+                Entry::Vacant(entry) => entry.insert(parse_child(json)?),
+                Entry::Occupied(entry) => {
+                    return Err(de::Error::custom(format!("duplicate key `{:.255}`", entry.key())));
+                }
+            };
+        }
+        Ok(members.into())
     } else {
         let value = serde_json::from_str(text)?;
         Ok(if tags_numbers { tag_rounded_number(value, text) } else { value })
+    }
+}
+
+/// Lists the members of an object. A map would keep only the last value of a duplicate key.
+struct MemberVisitor;
+
+impl<'de> Visitor<'de> for MemberVisitor {
+    type Value = Vec<(String, &'de RawValue)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| entries.next_entry().transpose()).collect()
     }
 }
 

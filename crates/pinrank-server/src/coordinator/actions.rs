@@ -22,6 +22,7 @@ impl Coordinator {
         authorization: Option<&[u8]>,
         name: &str,
         body: &[u8],
+        id_syntax: IdSyntax,
     ) -> Result<Vec<u8>> {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
@@ -34,11 +35,13 @@ impl Coordinator {
         // With `in $table`, the body may have a `table_id` although its type has no such field.
         macro_rules! parse_body {
             ($action:ident, $binding:pat) => {
-                let $binding: $action = parse_json(name, body)?;
+                let $binding: $action = id_syntax.apply_during(|| parse_json(name, body))?;
             };
             ($action:ident, $binding:pat, $table:ident) => {
                 let (action, table_id): ($action, _) =
-                    parse_json_with_field(name, body, MAX_REQUEST_BYTES, "table_id")?;
+                    id_syntax.apply_during(|| {
+                    parse_json_with_field(name, body, MAX_REQUEST_BYTES, "table_id")
+                })?;
                 let $table = TableSelector { name: &action.table.clone(), table_id };
                 let $binding = action;
             };
@@ -69,7 +72,7 @@ impl Coordinator {
         dispatch! {
             Delete(action) => writer.delete(action).await,
             Update(action) => writer.update(action).await,
-            Merge(action) => self.merge_json_rows(action, merge_permit).await,
+            Merge(action) => self.merge_json_rows(action, id_syntax, merge_permit).await,
             TakeDown(action) => writer.take_down(action).await,
             LiftTakedown(action) in table => writer.lift_takedown(action, table.table_id).await,
             ListTakedowns(action) in table => self.list_takedowns(table, action).await,

@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat;
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, Int64Type};
 use futures::{Stream, stream};
 use itertools::Itertools;
-use pinrank_core::api::{Acknowledgment, MAX_JSON_TREE_BYTES, Merge, WriteRows};
+use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, WriteRows};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::{check_row_size, count_json_bits};
 use pinrank_core::{Error, Result, TableSchema, convert_value};
@@ -55,12 +55,13 @@ impl Coordinator {
     pub(super) async fn merge_json_rows(
         &self,
         merge: Merge,
+        id_syntax: IdSyntax,
         permit: MemoryPermit,
     ) -> Result<Acknowledgment> {
         let Merge { table, rows, request_id, base_version, table_id } = merge;
         let write = WriteRows { table, request_id, base_version, table_id };
         let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
-        let open_batches = |schema| JsonRows { rows, schema, _permit: permit }.into_batches();
+        let open_batches = |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
         self.writer.merge_untyped_rows(write, column_names, open_batches).await
     }
 }
@@ -68,6 +69,7 @@ impl Coordinator {
 struct JsonRows {
     rows: Vec<JsonRow>,
     schema: Arc<TableSchema>,
+    id_syntax: IdSyntax,
     _permit: MemoryPermit,
 }
 
@@ -120,12 +122,22 @@ impl JsonRows {
         Ok(Some((end, (bit_count / 8) as usize)))
     }
 
+    fn convert_cell(&self, value: &Value, field: &Field) -> Result<ArrayRef> {
+        let cell = convert_value(value, field.data_type())?;
+        let id_field = self.schema.arrow_schema().field(self.schema.id_column());
+        if field.name() == id_field.name() && !value.is_string() {
+            let mut ids = cell.as_primitive::<Int64Type>().iter().flatten();
+            ids.try_for_each(|id| self.id_syntax.check_number(id))?;
+        }
+        Ok(cell)
+    }
+
     fn convert_rows(&self, start: usize, end: usize) -> Result<RecordBatch> {
         let (rows, fields) = (&self.rows, self.list_fields()?);
         let columns = fields.iter().map(|field| {
             let name = field.name();
             let convert_cell = |index: usize| {
-                convert_value(&rows[index][name], field.data_type()).map_err(|error| {
+                self.convert_cell(&rows[index][name], field).map_err(|error| {
                     error.with_context(format_args!("rows[{index}], column '{name}'"))
                 })
             };
@@ -139,8 +151,7 @@ impl JsonRows {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::AsArray;
-    use arrow::datatypes::{DataType, Int64Type, Schema};
+    use arrow::datatypes::{DataType, Schema};
     use futures::TryStreamExt;
     use pinrank_core::Metric;
     use serde_json::json;
@@ -158,7 +169,7 @@ mod tests {
         let rows: Vec<_> = serde_json::from_value(rows).unwrap();
         let mut ids = Vec::new();
         let mut batches =
-            Box::pin(JsonRows { rows, schema: schema.into(), _permit: None }.into_batches());
+            Box::pin(JsonRows { rows, schema: schema.into(), id_syntax: IdSyntax::AnyInteger, _permit: None }.into_batches());
         while let Some(batch) = batches.try_next().await.unwrap() {
             assert!(batch.get_array_memory_size() < 3 << 20);
             ids.extend_from_slice(batch["id"].as_primitive::<Int64Type>().values());

@@ -26,7 +26,7 @@ use rustix::process::{Resource, getrlimit};
 use self::memory_budget::MemoryBudget;
 pub(crate) use self::memory_budget::Reservation;
 use self::read::{Cursors, Speculations};
-pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
+pub(crate) use self::read::{LeasePolicy, count_batch_bytes};
 use crate::context::NodeContext;
 use crate::upload_quota::UploadQuota;
 use pinrank_core::memory_limit::get_memory_limit;

@@ -4,14 +4,14 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_flight::{FlightData, PutResult};
+use arrow_flight::{FlightData, FlightDescriptor, PutResult};
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::response::Response;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_field};
+use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, WriteCommand, parse_json_with_field};
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Caller, Role, grpc};
 use prost::Message;
@@ -25,6 +25,7 @@ use super::large_uploads::admit_upload;
 use super::messages::receive_messages;
 use super::progress::ReadCounter;
 use crate::coordinator::Coordinator;
+use crate::ticket::get_command;
 
 /// Ends the call of a client that waits for the acknowledgment without closing its side of the stream.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -72,12 +73,17 @@ async fn commit_stream(
         .map(|bytes| FlightData::decode(bytes?).map_err(create_malformed_error))
         .boxed();
     let first_message = messages.try_next().await?.unwrap_or_default();
-    let Some(descriptor) = &first_message.flight_descriptor else {
+    let Some(descriptor) = first_message.flight_descriptor.clone() else {
         return Err(Error::invalid_argument("the first DoPut message has no descriptor"));
     };
     let (command, call_id) =
-        parse_json_with_field("DoPut command", &descriptor.cmd, MAX_JSON_TREE_BYTES, "call_id")?;
-    let messages = stream::iter([Ok(first_message)]).chain(messages);
+        parse_json_with_field("DoPut command", get_command(&descriptor)?, MAX_JSON_TREE_BYTES, "call_id")?;
+    if call_id.is_some() && !matches!(command, WriteCommand::Create(_)) {
+        return Err(Error::invalid_argument("call_id is for the mode create; use request_id"));
+    }
+    let messages = stream::iter([Ok(first_message)])
+        .chain(messages)
+        .map(move |message| check_descriptor(message?, &descriptor));
     let mut messages = read_until_marker(messages)
         .try_filter(|message| ready(!message.data_header.is_empty()))
         .boxed();
@@ -85,6 +91,24 @@ async fn commit_stream(
     let schema = decoder.schema();
     let batches = decoder.decode_messages(messages);
     coordinator.write_rows(caller, command, call_id, &schema, batches.boxed()).await
+}
+
+fn check_descriptor(message: FlightData, first_descriptor: &FlightDescriptor) -> Result<FlightData> {
+    if message.flight_descriptor.as_ref().is_some_and(|other| other != first_descriptor) {
+        return Err(Error::invalid_argument("a DoPut message has another descriptor than the first"));
+    }
+    Ok(message)
+}
+
+/// Returns whether `message` has the commit marker, which is the only valid `app_metadata`.
+fn has_commit_marker(message: &FlightData) -> Result<bool> {
+    match serde_json::from_slice(&message.app_metadata) {
+        Ok(CommitMarker { commit: true }) => Ok(true),
+        _ if message.app_metadata.is_empty() => Ok(false),
+        _ => Err(Error::invalid_argument(
+            r#"a message has other app_metadata than {"commit": true}, so nothing was committed; options belong in the command"#,
+        )),
+    }
 }
 
 /// Yields the messages up to the commit marker, or an error if the marker is not the last message.
@@ -108,7 +132,7 @@ fn read_until_marker(
         let message = messages.try_next().await?.ok_or_else(|| {
             Error::invalid_argument(r#"the stream ended without the app_metadata {"commit": true}; nothing was committed"#)
         })?;
-        let marker = serde_json::from_slice(&message.app_metadata);
-        Ok(Some((message, (messages, matches!(marker, Ok(CommitMarker { commit: true }))))))
+        let has_marker = has_commit_marker(&message)?;
+        Ok(Some((message, (messages, has_marker))))
     })
 }

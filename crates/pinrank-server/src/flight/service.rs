@@ -10,14 +10,15 @@ use arrow_flight::{
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use pinrank_core::api::ACTIONS;
+use pinrank_core::api::{ACTIONS, IdSyntax};
 use pinrank_core::{Error, Result};
 use pinrank_rpc::grpc::convert_to_status;
 use pinrank_rpc::{Authenticator, Role};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::partitions::plan_partitions;
-use crate::coordinator::{Coordinator, parse_read_request};
+use crate::coordinator::Coordinator;
+use crate::ticket::parse_descriptor;
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
@@ -47,7 +48,7 @@ impl FlightService for Service {
                 self.authenticator.authorize_header(get_authorization(&call), Role::Read)?;
             let (_, extensions, descriptor) = call.into_parts();
             let reservation = extensions.get().expect("guard_call inserts it");
-            let request = parse_read_request(descriptor.cmd.clone()).await?;
+            let request = parse_descriptor(&descriptor).await?;
             Ok(plan_partitions(&self.coordinator, &caller, request, reservation)
                 .await?
                 .with_descriptor(descriptor))
@@ -59,7 +60,7 @@ impl FlightService for Service {
         create_reply(async {
             let caller =
                 self.authenticator.authorize_header(get_authorization(&call), Role::Read)?;
-            let request = parse_read_request(call.into_inner().cmd).await?;
+            let request = parse_descriptor(call.get_ref()).await?;
             let schema = self.coordinator.describe_result(&caller, request).await?.schema();
             Ok(SchemaAsIpc::new(&schema, &Default::default()).try_into()?)
         })
@@ -75,7 +76,8 @@ impl FlightService for Service {
             let caller = call.extensions().get().expect("guard_call inserts it");
             self.coordinator.confirm_token(caller).await?;
             let Action { r#type: name, body } = call.get_ref();
-            let output = self.coordinator.run_action(get_authorization(&call), name, body).await?;
+            let header = get_authorization(&call);
+            let output = self.coordinator.run_action(header, name, body, IdSyntax::AnyInteger).await?;
             Ok(stream::iter([Ok(arrow_flight::Result::new(output))]).boxed())
         })
         .await

@@ -7,6 +7,7 @@ mod page;
 mod reply_memory;
 mod rows;
 mod search;
+mod unread_input;
 
 use std::sync::Arc;
 
@@ -14,12 +15,12 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{Next, from_fn_with_state, map_response};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use pinrank_core::Error;
-use pinrank_core::api::MAX_REQUEST_BYTES;
+use pinrank_core::api::{IdSyntax, MAX_REQUEST_BYTES};
 use pinrank_rpc::{Caller, Role, ServerTls};
 use serde::Deserialize;
 use tokio::net::TcpListener;
@@ -56,9 +57,12 @@ impl HttpServer {
         let api_routes = coordinator.map(|coordinator| create_api_routes(context, coordinator));
         let routes = Router::new()
             .route("/healthz", get("ok\n"))
-            .route("/readyz", get(check_readiness).with_state(monitor))
             .route("/metrics", get(encode_metrics))
             .merge(api_routes.unwrap_or_default())
+            .layer(from_fn(unread_input::refuse_query))
+            // Only this route reads a query string.
+            .route("/readyz", get(check_readiness).with_state(monitor))
+            .layer(from_fn(unread_input::refuse_body_of_get))
             .layer(map_response(complete_response));
         listener::serve_connections(listener, tls, routes, shutdown).await;
     }
@@ -108,11 +112,13 @@ async fn run_action(
     body: Bytes,
 ) -> HttpResult<impl IntoResponse> {
     api.coordinator.confirm_token(&caller).await?;
-    let output = api.coordinator.run_action(get_authorization(&headers), &action, &body).await?;
+    let header = get_authorization(&headers);
+    let output = api.coordinator.run_action(header, &action, &body, IdSyntax::SafeInteger).await?;
     Ok(([(CONTENT_TYPE, JSON_TYPE)], output))
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct ReadinessQuery {
     #[serde(default)]
     strict: bool,

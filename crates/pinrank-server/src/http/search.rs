@@ -22,9 +22,9 @@ use super::error::HttpResult;
 use super::reply_memory::{create_sized_reply, create_streamed_reply};
 use super::rows::PageRows;
 use super::{Api, JSON_TYPE};
-use crate::coordinator::{LeasePolicy, Reservation, count_batch_bytes, parse_read_request};
+use crate::coordinator::{LeasePolicy, Reservation, count_batch_bytes};
 use crate::reply::estimate_reply_bytes;
-use crate::ticket::{encode_page_token, parse_page_token};
+use crate::ticket::{encode_page_token, parse_search_body};
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
@@ -51,7 +51,7 @@ pub(super) async fn search_table(
     Path(table): Path<String>,
     body: Bytes,
 ) -> HttpResult<Response> {
-    let mut open = apply_page_token(parse_read_request(body).await?).await?;
+    let mut open = parse_search_body(body).await?;
     if !open.request.table.is_empty() && open.request.table != table {
         let message = format!(
             "the path names table '{table}', but the body names '{:.255}'",
@@ -70,17 +70,6 @@ pub(super) async fn search_table(
         error = timeout.clone() => Err(error.into()),
         page = read_page(&api, &caller, open, timeout).boxed() => Ok(page?),
     }
-}
-
-/// A page token is the request for the next page. It needs no signature, because its holder could
-/// send that request, and renew its lease, without it.
-async fn apply_page_token(request: ReadRequest) -> Result<OpenRead> {
-    let Some(token) = request.page_token else {
-        return Ok(OpenRead::new(request));
-    };
-    let mut open = parse_page_token(token).await?;
-    open.request.limit = request.limit.or(open.request.limit);
-    Ok(open)
 }
 
 async fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {

@@ -54,6 +54,7 @@ impl TokenCommand {
                 secret_file: Some(path),
                 ..
             } => {
+                options.refuse_connection_options("--secret-file")?;
                 let token_id = TokenId::generate();
                 let limits = TokenLimits::new(tables, ttl_seconds)?
                     .with_reference_prefixes(&reference_prefixes)?;

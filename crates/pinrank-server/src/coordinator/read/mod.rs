@@ -22,8 +22,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, poll};
 use pinrank_client::{ResultStream, StreamOptions};
-use pinrank_core::api::{ReadRequest, parse_json};
-use pinrank_core::blocking::run_computation;
+use pinrank_core::api::ReadRequest;
 use pinrank_core::{CursorId, Error, ErrorCode, LeaseId, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{
@@ -61,12 +60,6 @@ const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
 const MIN_STREAM_BUFFER_BYTES: usize = 1 << 20;
 /// Stays below the 4 MiB that gRPC clients accept by default. See journal/flight-streams.md.
 const STREAM_BATCH_BYTES: usize = 3 << 20;
-/// Parsing this much JSON takes about half a millisecond.
-const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
-
-pub(crate) async fn parse_read_request(json: bytes::Bytes) -> Result<ReadRequest> {
-    run_computation(json.len() > MAX_INLINE_JSON_BYTES, move || parse_json("request", &json)).await
-}
 
 pub(super) fn create_selector(
     version: Option<u64>,
