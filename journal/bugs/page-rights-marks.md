@@ -14,3 +14,5 @@ has a question mark.
 value, and uses "pending".
 
 **Cost.** None.
+
+**Superseded.** This fix and its tests were deleted for [declared columns](../declared-display.md).

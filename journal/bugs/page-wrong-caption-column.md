@@ -13,3 +13,5 @@ words says so.
 **Test.** `test_caption_and_image_come_from_their_own_columns` and `test_unrelated_text_column_is_no_caption`.
 
 **Cost.** Cards of a table without such a name have no caption.
+
+**Superseded.** This fix and its tests were deleted for [declared columns](../declared-display.md).

@@ -11,3 +11,5 @@
 **Test.** `test_caption_and_image_come_from_their_own_columns`.
 
 **Cost.** None.
+
+**Superseded.** This fix and its tests were deleted for [declared columns](../declared-display.md).

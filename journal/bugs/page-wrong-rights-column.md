@@ -24,3 +24,5 @@ It also let a similar column deny only with a listed word. An independent model 
 beside `suspended`. Any status that is neither empty nor cleared now contradicts.
 Another such model got a green card beside a revoked `usage_rights` or `rights_status_eu`. Every current text column with
 `rights` or `license` in its name can now deny a photo.
+
+**Superseded.** This fix and its tests were deleted for [declared columns](../declared-display.md).

@@ -258,6 +258,7 @@ class AsyncTable(_AsyncReader[Table]):
     list_tags = _wrap_method(Table.list_tags)
     delete_tag = _wrap_method(Table.delete_tag)
     set_retention = _wrap_method(Table.set_retention)
+    set_display = _wrap_method(Table.set_display)
     compact = _wrap_method(Table.compact)
     collect_garbage = _wrap_method(Table.collect_garbage)
 

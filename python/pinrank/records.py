@@ -66,6 +66,16 @@ class Retention(TypedDict):
     seconds: int
 
 
+class TableDisplay(TypedDict):
+    """The columns that the web page shows, and the rights with which a row is usable."""
+
+    caption_column: str | None
+    thumbnail_column: str | None
+    image_column: str | None
+    rights_column: str | None
+    usable_values: list[str | bool | int]
+
+
 class ColumnDefinition(TypedDict):
     """A column's name and Arrow type."""
 
@@ -98,6 +108,7 @@ class TableDescription(TypedDict):
     reference_columns: list[str]
     columns: list[ColumnDefinition]
     retention: Retention
+    display: TableDisplay
     restores: list[RestoreInfo]
 
 

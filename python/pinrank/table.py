@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 
 import pyarrow as pa
@@ -21,6 +21,7 @@ from .records import (
     LeaseInfo,
     Retention,
     TableDescription,
+    TableDisplay,
     TagInfo,
     TakedownInfo,
     TakedownList,
@@ -312,6 +313,29 @@ class Table(Reader):
         """
         retention = self._call_action("set_retention", versions=versions, seconds=seconds)
         return cast(Retention, retention)
+
+    def set_display(
+        self,
+        *,
+        caption_column: str | None = None,
+        thumbnail_column: str | None = None,
+        image_column: str | None = None,
+        rights_column: str | None = None,
+        usable_values: Sequence[str | bool | int] = (),
+    ) -> TableDisplay:
+        """Replace the declaration of the columns that the web page shows. `describe` returns it.
+
+        A row is marked as usable only if its `rights_column` equals one of `usable_values`.
+        """
+        display = self._call_action(
+            "set_display",
+            caption_column=caption_column,
+            thumbnail_column=thumbnail_column,
+            image_column=image_column,
+            rights_column=rights_column,
+            usable_values=usable_values,
+        )
+        return cast(TableDisplay, display)
 
     def compact(self, *, purge: bool = False) -> int:
         """Merge small segments, and return a version that includes the compaction.

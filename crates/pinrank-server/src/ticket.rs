@@ -65,7 +65,9 @@ pub(crate) async fn parse_ticket(json: Bytes) -> Result<ReadRequest> {
         if let Some(vectors) = vectors
             && request.vectors.replace(decode_vectors("encoded_vectors", &vectors)?).is_some()
         {
-            return Err(Error::invalid_argument("at most one of vectors and encoded_vectors is allowed"));
+            return Err(Error::invalid_argument(
+                "at most one of vectors and encoded_vectors is allowed",
+            ));
         }
         Ok(request)
     })

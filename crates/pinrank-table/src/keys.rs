@@ -94,6 +94,10 @@ impl TableKeys {
         format!("{}{from_version:020}", self.restore_prefix())
     }
 
+    pub fn display_key(self) -> String {
+        self.table_prefix() + "display"
+    }
+
     pub fn collector_key(self) -> String {
         self.table_prefix() + "collector"
     }

@@ -3,6 +3,7 @@
 mod bars;
 mod commit;
 mod compaction;
+mod display;
 mod fingerprint;
 mod gc;
 mod ingest;

@@ -16,6 +16,7 @@ CHROMIUM_PATH = shutil.which("chromium")
 MARKUP = "<img src=x onerror=\"document.title = 'changed'\"><b>caption</b>"
 # A GIF of 2 by 1 pixels.
 IMAGE = base64.b64decode("R0lGODlhAgABAIAAAAAAAP///yH5BAAAAAAALAAAAAACAAEAAAICRAoAOw==")
+RIGHTS = {"rights_column": "rights_status", "usable_values": ["cleared"]}
 SEARCH_URL = "**/search"
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
@@ -52,7 +53,9 @@ def rights_table(client, table_name):
         rights_status=["cleared", "revoked", "pending", "cleared"],
         image=pa.array([IMAGE] * 4, pa.large_binary()),
     )
-    return create_table(client, table_name, rows)
+    table = create_table(client, table_name, rows)
+    table.set_display(caption_column="caption", image_column="image", **RIGHTS)
+    return table
 
 
 def submit_search(page, text="", where=""):
@@ -151,12 +154,12 @@ def test_a_photo_opens_with_its_image_and_latest_columns_as_text(page, link, rig
     expect(dialog).to_be_hidden()
 
 
-def test_rights_come_from_the_status_column_and_look_different(page, link, rights_table):
+def test_usable_and_unusable_rights_look_different(page, link, rights_table):
     page.goto(link)
     rights = page.locator("#results .rights")
     expect(rights).to_have_text(["cleared", "revoked", "pending", "cleared"])
     colors = rights.evaluate_all("items => items.map((item) => getComputedStyle(item).color)")
-    assert len(set(colors)) == 3
+    assert colors[0] == colors[3] != colors[1] == colors[2]
 
 
 def test_a_failed_page_shows_its_error_and_can_be_repeated(page, link, table):
@@ -210,6 +213,57 @@ def test_sign_in_sign_out_and_a_pasted_link(cluster, page, link, table):
     expect(page.get_by_label("Access token")).to_be_visible()
 
 
+def expect_no_trace(page, *texts):
+    """Require the sign-in form, and none of `texts` in the document, its URL or its storage."""
+    expect(page.get_by_label("Access token")).to_be_visible()
+    state = page.evaluate(
+        """JSON.stringify([location.href, document.body.innerHTML, sessionStorage, localStorage,
+            [...document.querySelectorAll("input")].map((input) => input.value)])"""
+    )
+    assert [text for text in texts if text in state] == []
+
+
+def test_opened_blob_gets_no_token(cluster, page, link, rights_table):
+    page.goto(f"{link}&photo=1")
+    with page.context.expect_page() as new_page:
+        page.get_by_text("Open", exact=True).click()
+    expect(new_page.value).to_have_url(re.compile("/v1/blobs/"))
+    new_page.value.goto("/")
+    expect_no_trace(new_page.value, cluster.token)
+
+
+def test_sign_out_ends_every_tab_and_leaves_nothing(cluster, page, link, rights_table):
+    open_tab, absent_tab = page.context.new_page(), page.context.new_page()
+    for tab, fields in [(open_tab, "&photo=1"), (absent_tab, ""), (page, "")]:
+        tab.goto(f"{link}&text=pick{fields}")
+        expect_ids(tab, [1])
+    expect(open_tab.locator("dialog dd")).to_have_count(6)
+    absent_tab.goto("/healthz")
+    submit_search(page, where="rights_holder = 'Northlight'")
+    expect(page.locator("#results li")).to_have_count(4)
+
+    page.get_by_text("Sign out").click()
+    traces = [cluster.token, rights_table.name, "text=pick", "1969", "Northlight", "/v1/blobs/"]
+    absent_tab.go_back()
+    for tab in [page, open_tab, absent_tab]:
+        expect_no_trace(tab, *traces)
+    page.go_back()
+    expect(page).not_to_have_url(re.compile("text="))
+    expect_no_trace(page, *traces)
+
+    absent_tab.goto(link)
+    expect(absent_tab.locator("#results li")).to_have_count(4)
+
+
+def test_link_with_an_unknown_or_repeated_field_shows_no_photo(page, link, table):
+    for fields, name in [("filter=id%3D1", "filter"), ("where=id>0&where=id<2", "where")]:
+        page.goto(f"{link}&{fields}")
+        expect(page.locator("#error")).to_contain_text(f'"{name}" is unknown or repeated')
+        expect_ids(page, [])
+    submit_search(page, "7")
+    expect_ids(page, [7])
+
+
 def test_nothing_overflows_a_narrow_screen(page, link, rights_table):
     page.set_viewport_size({"width": 390, "height": 800})
     page.goto(f"{link}&like=1&photo=2")
@@ -221,83 +275,71 @@ def test_nothing_overflows_a_narrow_screen(page, link, rights_table):
 
 def create_two_photos(client, table_name, blob_columns=(), **columns):
     rows = create_rows([1, 2], generate_vectors(2), **columns)
-    client.create_table(table_name, rows, vector_column="embedding", blob_columns=blob_columns)
+    return client.create_table(
+        table_name, rows, vector_column="embedding", blob_columns=blob_columns
+    )
 
 
-@pytest.mark.parametrize(
-    ("other_column", "rights_column"),
-    [
-        ("copyright_status", "rights_status"),
-        ("previous_rights_status", "rights_status"),
-        ("model_license_status", "RightsStatus"),
-        ("copyright_status", "rights"),
-    ],
-)
-def test_exact_rights_column_wins(page, link, client, table_name, other_column, rights_column):
-    columns = {other_column: ["licensed"] * 2, rights_column: ["revoked", "cleared"]}
-    create_two_photos(client, table_name, **columns)
-    page.goto(link)
-    expect(page.locator(".rights")).to_have_text(["revoked", "cleared"])
-    expect(page.locator(".rights.cleared")).to_have_text(["cleared"])
-
-
-@pytest.mark.parametrize(
-    "columns",
-    [
-        {"rights_status": ["cleared"] * 2, "license_status": ["revoked", None]},
-        {"license_status": ["licensed"] * 2, "rights": ["revoked"] * 2},
-        {"previous_rights_status": ["licensed"] * 2},
-        {"usage_rights_status": ["revoked", "pending"], "license_type": ["licensed"] * 2},
-        {"usage_rights_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
-        {"usage_rights_status": ["suspended", "do not use"], "rights_status": ["cleared"] * 2},
-        {"usage_rights": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
-        {"rights_status_eu": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
-        {"copyright_license_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
-        {"license": ["terminated", "suspended"], "rights_status": ["cleared"] * 2},
-        {"preview_rights_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
-        {"priority_license_status": ["revoked"] * 2, "license": ["licensed"] * 2},
-    ],
-)
-def test_ambiguous_rights_never_look_usable(page, link, client, table_name, columns):
-    create_two_photos(client, table_name, **columns)
+def test_nothing_is_guessed_from_names(page, link, client, table_name):
+    columns = {"caption": ["fox"] * 2, "image": [IMAGE] * 2, "rights_status": ["cleared"] * 2}
+    create_two_photos(client, table_name, ["image"], **columns, rights_revoked=[True, False])
     page.goto(link)
     expect_ids(page, [1, 2])
-    assert page.locator(".rights.cleared").count() == 0
-    for name, values in columns.items():
-        expect(page.locator(".rights").first).to_contain_text(f"{name}: {values[0]}")
-
-
-def test_rights_mark_agrees_with_the_value(page, link, client, table_name):
-    denied = ["not cleared", "rejected", "unlicensed", "taken_down", "Revoked (not renewed)"]
-    unknown = ["unrestricted", "not revoked", "cleared pending review"]
-    values = [*denied, *unknown, None, "", "Licensed"]
-    rows = create_rows(range(len(values)), generate_vectors(len(values)), rights_status=values)
-    create_table(client, table_name, rows)
-    page.goto(link)
-    expect(page.locator(".rights.denied")).to_have_text(denied)
-    expect(page.locator(".rights.unknown")).to_have_text(unknown + ["rights unknown"] * 2)
-    expect(page.locator(".rights.cleared")).to_have_text(["Licensed"])
-
-
-def test_caption_and_image_come_from_their_own_columns(page, link, client, table_name):
-    columns = {"caption_writer": ["Ada"] * 2, "caption": ["red fox", "grey fox"]}
-    blobs = {"model_release": [b"scan"] * 2, "image": [IMAGE] * 2}
-    create_two_photos(client, table_name, list(blobs), **columns, **blobs)
-    page.goto(f"{link}&text=fox")
-    expect(page.locator(".caption")).to_have_text(columns["caption"])
-    expect(page.locator("#results img").first).to_have_js_property("naturalWidth", 2)
-
-
-def test_unrelated_text_column_is_no_caption(page, link, client, table_name):
-    create_two_photos(client, table_name, email=["a@example.com"] * 2, job_title=["editor"] * 2)
-    page.goto(link)
+    assert page.locator(".rights, #results img").count() == 0
     expect(page.locator(".caption")).to_have_text(["", ""])
+    expect(page.get_by_text("pinrank table set-display")).to_be_visible()
     submit_search(page, "fox")
     expect(page.locator("#error")).to_contain_text("no caption column")
 
 
+@pytest.mark.parametrize(
+    ("usable", "unusable", "expected_texts"),
+    [
+        (
+            ["frei", MARKUP],
+            ["cleared", "Frei", "frei ", "", None],
+            ["frei", MARKUP, "cleared", "Frei", "frei", 'state: ""', "state: null"],
+        ),
+        ([False], [True, None], ["state: false", "state: true", "state: null"]),
+        ([0], [1, None], ["state: 0", "state: 1", "state: null"]),
+    ],
+)
+def test_only_declared_values_are_usable(
+    page, link, client, table_name, usable, unusable, expected_texts
+):
+    count = len(expected_texts)
+    columns = {"state": usable + unusable, "rights_notes": ["Embargo lifted 2020"] * count}
+    table = create_table(
+        client, table_name, create_rows(range(count), generate_vectors(count), **columns)
+    )
+    table.set_display(rights_column="state", usable_values=usable)
+    page.goto(link)
+    expect(page.locator(".rights.usable")).to_have_text(expected_texts[: len(usable)])
+    expect(page.locator(".rights.unusable")).to_have_text(expected_texts[len(usable) :])
+    expect(page.locator("#display-hint")).to_be_hidden()
+    expect(page).to_have_title("pinrank")
+
+
+def test_cards_load_only_the_declared_thumbnail(page, link, client, table_name):
+    columns = {"caption": ["Ada"] * 2, 'the "text"': ["red fox", "grey fox"]}
+    # The same GIF, 3 pixels wide.
+    wide_image = IMAGE[:6] + b"\3" + IMAGE[7:]
+    blobs = {"image": [wide_image] * 2, "small": [IMAGE, None]}
+    table = create_two_photos(client, table_name, list(blobs), **columns, **blobs)
+    table.set_display(caption_column='the "text"', thumbnail_column="small", image_column="image")
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    page.goto(f"{link}&text=fox")
+    expect(page.locator(".caption")).to_have_text(["red fox", "grey fox"])
+    expect(page.locator("#results img")).to_have_js_property("naturalWidth", 2)
+    assert sum("/v1/blobs/" in url for url in urls) == 1
+    page.locator("#results img").click()
+    expect(page.locator("dialog img")).to_have_js_property("naturalWidth", 3)
+
+
 def test_typographic_and_unclosed_quotes_find_the_caption(page, link, client, table_name):
-    create_two_photos(client, table_name, caption=["a red fox", "Editor's fox, red"])
+    table = create_two_photos(client, table_name, caption=["a red fox", "Editor's fox, red"])
+    table.set_display(caption_column="caption")
     page.goto(link)
     for text, expected in [("“red fox”", [1]), ("editor\u2019s", [2]), ('"red fox', [1])]:
         submit_search(page, text)
@@ -335,7 +377,7 @@ def test_expired_result_advises_a_new_search(page, link, table):
 
 def test_blob_is_opened_from_the_latest_version(page, link, rights_table):
     page.goto(f"{link}&photo=1")
-    with page.expect_popup() as popup:
+    with page.context.expect_page() as popup:
         page.get_by_text("Open", exact=True).click()
     expect(popup.value).to_have_url(re.compile("/v1/blobs/"))
     rights_table.delete(ids=[1])
@@ -377,7 +419,10 @@ def test_status_shows_each_failure_only_while_it_lasts(client, page, table):
 
 def test_unusual_captions_and_images_keep_the_grid_readable(page, link, client, table_name):
     columns = {"caption": ["long " * 1000, "שועל אדום."], "image": [IMAGE, b"II*\0"]}
-    create_two_photos(client, table_name, ["image"], **columns, rights=["revoked"] * 2)
+    table = create_two_photos(
+        client, table_name, ["image"], **columns, rights_status=["revoked"] * 2
+    )
+    table.set_display(caption_column="caption", thumbnail_column="image", **RIGHTS)
     page.goto(link)
     expect(page.locator(".rights").last).to_be_in_viewport()
     expect(page.locator(".caption").last).to_have_css("direction", "rtl")

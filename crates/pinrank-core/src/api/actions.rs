@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::acknowledgment::{Acknowledgment, TakedownList};
+use super::display::TableDisplay;
 use super::encoding::{
-    deserialize_ids, deserialize_rows, deserialize_update_values, deserialize_write_ids,
+    deserialize_ids, deserialize_rows, deserialize_update_values, deserialize_usable_values,
+    deserialize_write_ids,
 };
 use super::erasure::{ErasureList, ErasureStatus};
 use super::results::*;
@@ -350,6 +352,23 @@ define_actions! {
         /// How long to retain a superseded version. Unchanged if absent.
         pub seconds: Option<u64>,
     } -> Retention;
+
+    /// Replaces the declaration of the columns that the web page shows.
+    "set_display", Write, AtMostOnce: SetDisplay {
+        /// The table's name.
+        pub table: String,
+        /// The text column that a card shows, and in which the page searches for words.
+        pub caption_column: Option<String>,
+        /// The blob column that a card shows.
+        pub thumbnail_column: Option<String>,
+        /// The blob column that an open photo shows.
+        pub image_column: Option<String>,
+        /// The text, Boolean or integer column that decides whether a row is usable.
+        pub rights_column: Option<String>,
+        /// The values of `rights_column` with which a row is usable.
+        #[serde(default, deserialize_with = "deserialize_usable_values")]
+        pub usable_values: Vec<Value>,
+    } -> TableDisplay;
 
     /// Commits a new version with the rows of an earlier one.
     "restore_version", Admin, Deduplicated: RestoreVersion {

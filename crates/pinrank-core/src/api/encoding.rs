@@ -83,6 +83,17 @@ pub(super) fn deserialize_rows<'de, D: Deserializer<'de>>(
         .ok_or_else(|| de::Error::custom("rows must be a list of maps from column names to values"))
 }
 
+pub(super) fn deserialize_usable_values<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Value>, D::Error> {
+    let json = Box::<RawValue>::deserialize(deserializer)?;
+    match parse_exact_json("usable_values", json.get()) {
+        Ok(Value::Array(values)) => Ok(values),
+        Ok(_) => Err(de::Error::custom("usable_values must be a list")),
+        Err(error) => Err(de::Error::custom(error.message)),
+    }
+}
+
 pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Vec<String>>, D::Error> {

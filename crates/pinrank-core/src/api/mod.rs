@@ -3,6 +3,7 @@
 mod acknowledgment;
 mod actions;
 mod call_fields;
+mod display;
 mod encoding;
 mod erasure;
 mod id_syntax;
@@ -12,6 +13,7 @@ mod results;
 pub use acknowledgment::*;
 pub use actions::*;
 pub use call_fields::parse_json_with_field;
+pub use display::TableDisplay;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
 pub use erasure::*;
 pub use id_syntax::IdSyntax;

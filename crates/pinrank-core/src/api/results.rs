@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Role;
+use super::{Role, TableDisplay};
 use crate::{CommitId, LeaseId, Metric, TableId, TokenId};
 
 /// The result of an action that returns nothing: `{}`.
@@ -123,6 +123,9 @@ pub struct TableDescription {
     pub columns: Vec<ColumnDefinition>,
     /// The table's present retention rule.
     pub retention: Retention,
+    /// The parts of the table's present declaration that fit this version's columns.
+    #[serde(default)]
+    pub display: TableDisplay,
     /// Every `restore_version` before this version, oldest first.
     #[serde(default)]
     pub restores: Vec<RestoreInfo>,

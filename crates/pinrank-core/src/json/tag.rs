@@ -92,7 +92,9 @@ fn parse_value(text: &str, depth: usize, tags_numbers: bool) -> serde_json::Resu
         serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(parse_child).collect()
     } else if text.starts_with('{') {
         let mut members = Map::new();
-        for (key, json) in serde_json::Deserializer::from_str(text).deserialize_map(MemberVisitor)? {
+        for (key, json) in
+            serde_json::Deserializer::from_str(text).deserialize_map(MemberVisitor)?
+        {
             match members.entry(unescape_reserved_key(key)) {
                 Entry::Vacant(entry) => entry.insert(parse_child(json)?),
                 Entry::Occupied(entry) => {

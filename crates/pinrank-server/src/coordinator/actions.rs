@@ -38,8 +38,7 @@ impl Coordinator {
                 let $binding: $action = id_syntax.apply_during(|| parse_json(name, body))?;
             };
             ($action:ident, $binding:pat, $table:ident) => {
-                let (action, table_id): ($action, _) =
-                    id_syntax.apply_during(|| {
+                let (action, table_id): ($action, _) = id_syntax.apply_during(|| {
                     parse_json_with_field(name, body, MAX_REQUEST_BYTES, "table_id")
                 })?;
                 let $table = TableSelector { name: &action.table.clone(), table_id };
@@ -97,6 +96,7 @@ impl Coordinator {
             ReleaseImportRecords(action) in table => tables.release_import_records(table, &action.request_ids).await.map(|()| Empty {}),
             DropTable(action) in table => tables.drop_table_if(table, action.drop_tags).await.map(|_| Empty {}),
             SetRetention(action) in table => tables.set_retention(table, action.versions, action.seconds).await,
+            SetDisplay(action) in table => tables.set_display(table, action.into()).await,
 
             CreateTag(action) in table => tables.create_tag(table, &action.tag, action.version).await,
             ListTags(action) => Ok(TagList { tags: tables.list_tags(&action.table).await? }),
@@ -169,8 +169,9 @@ impl Coordinator {
         let pin = tables.pin_selected_table(table, selector).await?;
         let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
         let get_name = |index: &usize| schema.arrow_schema().field(*index).name().clone();
-        let (retention, restores) = tokio::try_join!(
+        let (retention, display, restores) = tokio::try_join!(
             tables.get_retention(snapshot.id.table_id),
+            tables.read_display(snapshot),
             tables.list_restores(snapshot.id.table_id, snapshot.id.version)
         )?;
         Ok(TableDescription {
@@ -179,6 +180,7 @@ impl Coordinator {
             version: snapshot.id.version,
             commit_id: snapshot.id.commit_id,
             retention,
+            display,
             restores,
             row_count: snapshot.summary.row_count,
             deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),

@@ -61,7 +61,8 @@ impl Coordinator {
         let Merge { table, rows, request_id, base_version, table_id } = merge;
         let write = WriteRows { table, request_id, base_version, table_id };
         let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
-        let open_batches = |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
+        let open_batches =
+            |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
         self.writer.merge_untyped_rows(write, column_names, open_batches).await
     }
 }
@@ -168,8 +169,15 @@ mod tests {
         let rows = (0..1000).map(|id| json!({"id": id, "wide": null})).collect();
         let rows: Vec<_> = serde_json::from_value(rows).unwrap();
         let mut ids = Vec::new();
-        let mut batches =
-            Box::pin(JsonRows { rows, schema: schema.into(), id_syntax: IdSyntax::AnyInteger, _permit: None }.into_batches());
+        let mut batches = Box::pin(
+            JsonRows {
+                rows,
+                schema: schema.into(),
+                id_syntax: IdSyntax::AnyInteger,
+                _permit: None,
+            }
+            .into_batches(),
+        );
         while let Some(batch) = batches.try_next().await.unwrap() {
             assert!(batch.get_array_memory_size() < 3 << 20);
             ids.extend_from_slice(batch["id"].as_primitive::<Int64Type>().values());

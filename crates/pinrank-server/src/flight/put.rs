@@ -11,7 +11,9 @@ use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::response::Response;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, WriteCommand, parse_json_with_field};
+use pinrank_core::api::{
+    Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, WriteCommand, parse_json_with_field,
+};
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Caller, Role, grpc};
 use prost::Message;
@@ -76,8 +78,12 @@ async fn commit_stream(
     let Some(descriptor) = first_message.flight_descriptor.clone() else {
         return Err(Error::invalid_argument("the first DoPut message has no descriptor"));
     };
-    let (command, call_id) =
-        parse_json_with_field("DoPut command", get_command(&descriptor)?, MAX_JSON_TREE_BYTES, "call_id")?;
+    let (command, call_id) = parse_json_with_field(
+        "DoPut command",
+        get_command(&descriptor)?,
+        MAX_JSON_TREE_BYTES,
+        "call_id",
+    )?;
     if call_id.is_some() && !matches!(command, WriteCommand::Create(_)) {
         return Err(Error::invalid_argument("call_id is for the mode create; use request_id"));
     }
@@ -93,9 +99,14 @@ async fn commit_stream(
     coordinator.write_rows(caller, command, call_id, &schema, batches.boxed()).await
 }
 
-fn check_descriptor(message: FlightData, first_descriptor: &FlightDescriptor) -> Result<FlightData> {
+fn check_descriptor(
+    message: FlightData,
+    first_descriptor: &FlightDescriptor,
+) -> Result<FlightData> {
     if message.flight_descriptor.as_ref().is_some_and(|other| other != first_descriptor) {
-        return Err(Error::invalid_argument("a DoPut message has another descriptor than the first"));
+        return Err(Error::invalid_argument(
+            "a DoPut message has another descriptor than the first",
+        ));
     }
     Ok(message)
 }

@@ -77,7 +77,8 @@ impl FlightService for Service {
             self.coordinator.confirm_token(caller).await?;
             let Action { r#type: name, body } = call.get_ref();
             let header = get_authorization(&call);
-            let output = self.coordinator.run_action(header, name, body, IdSyntax::AnyInteger).await?;
+            let output =
+                self.coordinator.run_action(header, name, body, IdSyntax::AnyInteger).await?;
             Ok(stream::iter([Ok(arrow_flight::Result::new(output))]).boxed())
         })
         .await

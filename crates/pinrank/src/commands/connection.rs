@@ -49,7 +49,10 @@ impl CommonOptions {
 
     /// A local cluster's token is only ever sent to the URLs in its own manifest.
     pub async fn connect(&self) -> Result<Client> {
-        ensure!(self.url.is_empty() || self.cluster.is_none(), "pass only one of --url and --cluster");
+        ensure!(
+            self.url.is_empty() || self.cluster.is_none(),
+            "pass only one of --url and --cluster"
+        );
         let token =
             std::env::var_os(TOKEN_VARIABLE).map(|token| token.to_string_lossy().into_owned());
         let urls = match std::env::var_os(URL_VARIABLE) {

@@ -1,6 +1,7 @@
 //! The client commands: thin layers over `pinrank-client`.
 
 mod connection;
+mod display;
 mod erase;
 mod export;
 mod import;

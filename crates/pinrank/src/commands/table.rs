@@ -13,6 +13,7 @@ use pinrank_core::api::{
 };
 
 use super::connection::CommonOptions;
+use super::display::SetDisplayCommand;
 use super::output::print_result;
 use super::parse_pair;
 use super::write::WriteConditions;
@@ -55,6 +56,8 @@ pub enum TableCommand {
         #[arg(long, group = "retention", value_name = "N")]
         seconds: Option<u64>,
     },
+    /// Declare the columns that the web page shows. This replaces the whole declaration.
+    SetDisplay(SetDisplayCommand),
     /// Commit a new version with the rows of a retained one.
     Restore {
         table: String,
@@ -133,6 +136,7 @@ impl TableCommand {
                     .run_action(AddColumns { table, columns, request_id, base_version, table_id })
                     .await
             }
+            Self::SetDisplay(command) => command.run(options).await,
             Self::SetRetention { table, versions, seconds } => {
                 options.run_action(SetRetention { table, versions, seconds }).await
             }

@@ -17,6 +17,9 @@ use super::picture::{Scene, encode_picture};
 
 pub const VECTOR_COLUMN: &str = "embedding";
 pub const BLOB_COLUMN: &str = "image";
+pub const CAPTION_COLUMN: &str = "caption";
+pub const RIGHTS_COLUMN: &str = "rights_status";
+pub const USABLE_RIGHTS: &str = "cleared";
 pub const INITIAL_ROW_COUNT: usize = 10_000;
 /// The rows that are committed while the batch streams.
 pub const INGEST_ROW_COUNT: usize = 500;
@@ -57,7 +60,7 @@ impl Photo {
             }),
             caption: format!("{title}, {}", choose_item(&REGIONS, rng)),
             rights_status: if rng.random_bool(0.85) {
-                "cleared"
+                USABLE_RIGHTS
             } else {
                 choose_item(&["restricted", "pending"], rng)
             },
@@ -102,8 +105,8 @@ impl Archive {
         let rows = RecordBatch::try_from_iter([
             ("id", Arc::new(Int64Array::from_iter_values(0..photos.len() as i64)) as ArrayRef),
             (VECTOR_COLUMN, Arc::new(vectors)),
-            ("caption", build_text(|photo| &photo.caption)),
-            ("rights_status", build_text(|photo| photo.rights_status)),
+            (CAPTION_COLUMN, build_text(|photo| &photo.caption)),
+            (RIGHTS_COLUMN, build_text(|photo| photo.rights_status)),
             ("agency", build_text(|photo| photo.agency)),
             (
                 "taken_on",

@@ -10,10 +10,13 @@ use std::time::Instant;
 use anyhow::Result;
 use clap::{Args, Parser};
 use futures::FutureExt;
-use pinrank_client::api::{CreateTable, CreateToken, Role};
+use pinrank_client::api::{CreateTable, CreateToken, Role, SetDisplay};
 use pinrank_client::{Client, ClientOptions};
 
-use self::archive::{Archive, BLOB_COLUMN, INITIAL_ROW_COUNT, VECTOR_COLUMN};
+use self::archive::{
+    Archive, BLOB_COLUMN, CAPTION_COLUMN, INITIAL_ROW_COUNT, RIGHTS_COLUMN, USABLE_RIGHTS,
+    VECTOR_COLUMN,
+};
 use crate::cluster::{ClusterOptions, LocalCluster};
 use crate::process::listen_for_stop_signal;
 
@@ -71,6 +74,16 @@ impl DemoCommand {
         };
         let table =
             client.create_table(definition, archive.rows.slice(0, INITIAL_ROW_COUNT)).await?;
+        // The pictures are small enough to be their own thumbnails.
+        let display = SetDisplay {
+            table: TABLE_NAME.to_owned(),
+            caption_column: Some(CAPTION_COLUMN.to_owned()),
+            thumbnail_column: Some(BLOB_COLUMN.to_owned()),
+            image_column: Some(BLOB_COLUMN.to_owned()),
+            rights_column: Some(RIGHTS_COLUMN.to_owned()),
+            usable_values: vec![USABLE_RIGHTS.into()],
+        };
+        client.call_action(&display).await?;
         println!(
             "Generated and loaded {INITIAL_ROW_COUNT} photos with captions and rights ({:.2?}).",
             start_time.elapsed()

@@ -1,5 +1,7 @@
 // Requests to the coordinator that served the page, with the token of this tab.
 
+import { getToken } from "./session.js";
+
 const TIMEOUT_SECONDS = 15;
 
 /** An error whose remedy is to sign in again. */
@@ -10,8 +12,10 @@ export class ExpiryError extends Error {}
 
 /** Posts `body` and returns the reply. If `signal` aborts, it throws even if a reply has arrived. */
 async function postJson(path, body, signal) {
+  const token = getToken();
+  if (!token) throw new AuthenticationError("Sign in to continue.");
   // `fetch` throws on a header with other characters, and no token has any.
-  if (!/^[!-~]+$/.test(sessionStorage.token)) {
+  if (!/^[!-~]+$/.test(token)) {
     throw new AuthenticationError("A token has only ASCII letters, digits and punctuation.");
   }
   const timeout = new AbortController();
@@ -20,7 +24,7 @@ async function postJson(path, body, signal) {
   try {
     const response = await fetch(`v1/${path}`, {
       method: "POST",
-      headers: { authorization: `Bearer ${sessionStorage.token}`, "content-type": "application/json" },
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
       body: JSON.stringify(body),
       signal: AbortSignal.any([signal, timeout.signal]),
     });
@@ -43,6 +47,12 @@ async function postJson(path, body, signal) {
 
 export function callAction(action, body, signal) {
   return postJson(`actions/${action}`, body, signal);
+}
+
+/** A coordinator of an earlier release, behind the same load balancer, returns no `display`. */
+export async function describeTable(table, signal) {
+  const display = { caption_column: null, thumbnail_column: null, image_column: null, rights_column: null };
+  return { display, ...(await callAction("describe_table", { table }, signal)) };
 }
 
 export function readRows(table, request, signal) {

@@ -1,9 +1,10 @@
 // Signs in, and keeps the document equal to the view in the URL.
 
-import { AuthenticationError, ExpiryError, callAction, readRows } from "./api.js";
+import { AuthenticationError, ExpiryError, callAction, describeTable, readRows } from "./api.js";
 import { createCard, createColumnList, createImages, openBlob } from "./rows.js";
+import { deleteToken, getEpoch, getToken, hasOutdatedToken, startEpoch, storeToken } from "./session.js";
 import { clearStatus, showStatus } from "./status.js";
-import { createLink, createRequest, getSearchedId, getView } from "./view.js";
+import { checkFragment, createLink, createRequest, getSearchedId, getView, normalizeLink } from "./view.js";
 
 const STATUS_INTERVAL_MS = 10_000;
 const NO_TABLES_MESSAGE = "The cluster has no tables.";
@@ -47,7 +48,8 @@ async function updatePart(part, errorElement, action) {
 function clearGrid(summary) {
   getElement("results").replaceChildren();
   getElement("summary").textContent = summary;
-  getElement("next-page").hidden = getElement("leave-ranking").hidden = true;
+  getElement("next-page").hidden = getElement("leave-ranking").hidden = getElement("display-hint").hidden = true;
+  getElement("leave-ranking").removeAttribute("href");
 }
 
 function showLogin(isShown) {
@@ -55,15 +57,37 @@ function showLogin(isShown) {
   getElement("search").hidden = document.querySelector("aside").hidden = isShown;
 }
 
+/** A signed-in tab marks its history entry, so that Back does not show it after "Sign out". */
+function replaceLink(link) {
+  history.replaceState(getToken() ? { epoch: getEpoch() } : history.state, "", link);
+}
+
+function clearPhoto() {
+  for (const element of dialog.querySelectorAll("h2, figure, dl, .error")) element.replaceChildren();
+}
+
+/** Removes the token and all that was read with it. The URL keeps its view for the next sign-in. */
 function signOut(message = "") {
-  delete sessionStorage.token;
+  deleteToken();
   Object.keys(controllers).forEach(replaceSignal);
   gridLink = null;
   dialog.close();
+  clearPhoto();
   clearGrid("");
+  getElement("search").reset();
+  searchFields.table.replaceChildren();
   clearStatus();
   showLogin(true);
   showError(getElement("error"), message);
+}
+
+function signOutAndClearView() {
+  signOut();
+  history.replaceState(null, "", location.pathname);
+}
+
+function followOtherTabs() {
+  if (hasOutdatedToken()) signOutAndClearView();
 }
 
 /** Appends one page to the grid, and returns its cards. A failure leaves "Show more" as it was. */
@@ -98,15 +122,17 @@ async function showGrid(view, signal) {
     const { tables } = await callAction("list_tables", {}, signal);
     const table = view.table || tables[0];
     searchFields.table.replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
+    checkFragment();
     if (!table) throw new Error(NO_TABLES_MESSAGE);
-    history.replaceState(null, "", createLink({ table }));
+    replaceLink(createLink({ table }));
     gridLink = createLink({ photo: "" });
     refreshStatus();
     if (!tables.includes(table)) {
       searchFields.table.prepend(new Option(table, table, false, true));
       throw new Error(`This token has no table named "${table}". Choose one from the menu.`);
     }
-    const description = await callAction("describe_table", { table }, signal);
+    const description = await describeTable(table, signal);
+    getElement("display-hint").hidden = Object.values(description.display).some((name) => typeof name === "string");
     const subject = isRanked ? `best matches for photo ${view.like}` : "photos";
     await appendPage(createRequest(view, description), description, subject, signal);
   } catch (error) {
@@ -137,7 +163,7 @@ async function showPhoto({ table, photo }, signal) {
   table ||= (await callAction("list_tables", {}, signal)).tables[0];
   if (!table) throw new Error(NO_TABLES_MESSAGE);
   const [description, { row, version }] = await Promise.all([
-    callAction("describe_table", { table }, signal),
+    describeTable(table, signal),
     readLatestRow(table, photo, ["*"], signal),
   ]);
   getElement("photo-title").textContent = `Photo ${photo} in the latest version, ${version}`;
@@ -146,7 +172,7 @@ async function showPhoto({ table, photo }, signal) {
 }
 
 async function refreshStatus() {
-  if (!sessionStorage.token || document.hidden) return;
+  if (!getToken() || document.hidden) return;
   const signal = (pendingStatusSignal = replaceSignal("status"));
   try {
     await showStatus(getView().table, signal);
@@ -160,23 +186,29 @@ async function refreshStatus() {
 function showView() {
   // A fragment is never sent to a server. Removing its token keeps it out of copied links.
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  history.replaceState(null, "", createLink());
-  if (token) return signIn(token);
-  showLogin(!sessionStorage.token);
-  if (!sessionStorage.token) return;
+  if (token) {
+    history.replaceState(null, "", normalizeLink());
+    return signIn(token);
+  }
+  if (history.state && history.state.epoch !== getEpoch()) history.replaceState(null, "", location.pathname);
+  // The URL may be a new link, which an outdated token must not clear.
+  if (hasOutdatedToken()) signOut();
+  replaceLink(normalizeLink());
+  showLogin(!getToken());
+  if (!getToken()) return;
 
   const view = getView();
-  if (gridLink !== createLink({ photo: "" })) {
+  if (gridLink !== createLink({ photo: "" }) || normalizeLink() !== createLink()) {
     gridLink = null;
     updatePart("grid", getElement("error"), (signal) => showGrid(view, signal));
   }
-  for (const element of dialog.querySelectorAll("figure, dl")) element.replaceChildren();
+  clearPhoto();
   updatePart("photo", dialog.querySelector(".error"), (signal) => (view.photo ? showPhoto(view, signal) : dialog.close()));
 }
 
 function signIn(token) {
   signOut();
-  sessionStorage.token = token;
+  storeToken(token);
   showView();
 }
 
@@ -198,15 +230,21 @@ getElement("search").onsubmit = (event) => {
   openView({ text: searchFields.text.value.trim(), where: searchFields.where.value.trim() });
 };
 searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", like: "" });
-getElement("sign-out").onclick = () => signOut();
+getElement("sign-out").onclick = () => {
+  startEpoch();
+  signOutAndClearView();
+};
 dialog.onclose = () => {
-  if (sessionStorage.token && !dialog.open && getView().photo) location.replace(createLink({ photo: "" }));
+  if (getToken() && !dialog.open && getView().photo) location.replace(createLink({ photo: "" }));
 };
 // The second click of a double click on "Show more" lands on a new card.
 getElement("results").onclick = (event) => {
   if (event.detail > 1) event.preventDefault();
 };
 addEventListener("hashchange", showView);
+addEventListener("storage", followOtherTabs);
+// A page that returns from the back-forward cache has missed its storage events.
+addEventListener("pageshow", followOtherTabs);
 document.addEventListener("visibilitychange", refreshStatus);
 // A poll that aborted the previous one would keep it from ever reaching its timeout.
 setInterval(() => pendingStatusSignal || refreshStatus(), STATUS_INTERVAL_MS);

@@ -1,13 +1,6 @@
 // Renders rows. Table data reaches the document only as text nodes, so it is never parsed as markup.
 
-import { chooseColumns, createLink, getSearchedId, getView, isRightsStatus } from "./view.js";
-
-/** Only these exact values are shown as usable. Any unknown value is shown as a warning. */
-const CLEARED_PATTERN = /^(cleared|approved|licen[cs]ed)$/i;
-/** These match words that are separated by single spaces. */
-const DENIED_PATTERN =
-  /(?<!\b(not|no|non|un|never|no longer) )\b(revoked|restricted|expired|denied|rejected|blocked|withdrawn|suspended|terminated|cancell?ed|prohibited|embargo|taken? ?down)/i;
-const NOT_CLEARED_PATTERN = /\b(not|non|un) ?(cleared|approved|licen[cs]ed)/i;
+import { createLink, getCardImageColumn, getSearchedId, getView } from "./view.js";
 
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -31,40 +24,29 @@ function formatText(value) {
   return typeof value === "string" ? value : JSON.stringify(value);
 }
 
-function isDenied(value) {
-  const words = formatText(value).replace(/[\s_-]+|(?<=[a-z])(?=[A-Z])/g, " ");
-  return DENIED_PATTERN.test(words) || NOT_CLEARED_PATTERN.test(words);
+/** Returns null if no column is declared. `row[null]` would read a column with the name "null". */
+function getValue(row, column) {
+  return column === null ? null : row[column];
 }
 
-/** A status contradicts unless it is empty or cleared. A column such as `license_type` has other values. */
-function isContradiction(name, value) {
-  const text = formatText(value ?? "").trim();
-  return isRightsStatus(name) ? text !== "" && !CLEARED_PATTERN.test(text) : isDenied(text);
+/** Marks `row` as usable only if its rights equal a declared value. Without a declaration it has no mark. */
+function createRightsMarks(row, { rights_column: column, usable_values: usableValues }) {
+  if (column === null) return [];
+  const [value, isUsable] = [row[column], usableValues.includes(row[column])];
+  const text = typeof value === "string" && value.trim() ? value : `${column}: ${JSON.stringify(value)}`;
+  const title = isUsable ? "Usable" : "Not usable";
+  return [createElement("span", { className: `rights ${isUsable ? "usable" : "unusable"}`, title }, text)];
 }
 
-/** Returns the text and the class of a card's rights. */
-function describeRights(row, { rights, secondaryRights, hasExactRights }) {
-  const names = [...rights, ...secondaryRights.filter((name) => isContradiction(name, row[name]))];
-  const warning = names.some((name) => isDenied(row[name])) ? "denied" : "unknown";
-  if (!hasExactRights || names.length > 1) {
-    return [names.map((name) => `${name}: ${formatText(row[name])}`).join(", "), warning];
-  }
-  const text = formatText(row[names[0]] ?? "");
-  return [text, CLEARED_PATTERN.test(text) ? "cleared" : warning];
-}
-
-export function createCard(row, description) {
+export function createCard(row, { id_column: idColumn, display }) {
   const card = document.getElementById("card").content.firstElementChild.cloneNode(true);
   const select = (selector) => card.querySelector(selector);
-  const [columns, id] = [chooseColumns(description), row[description.id_column]];
-  if (row[columns.image]) select(".open").prepend(createImage(row[columns.image], ""));
-  select(".caption").textContent = row[columns.caption] ?? "";
+  const [id, imageUrl] = [row[idColumn], getValue(row, getCardImageColumn(display))];
+  if (imageUrl) select(".open").prepend(createImage(imageUrl, ""));
+  select(".caption").textContent = getValue(row, display.caption_column) ?? "";
   select(".row-id").textContent = `ID ${id}`;
   if ("_score" in row) select(".score").textContent = `#${row._rank + 1} · ${row._score.toPrecision(4)}`;
-
-  const [rightsText, rightsClass] = describeRights(row, columns);
-  select(".rights").textContent = rightsText.trim() || "rights unknown";
-  select(".rights").classList.add(rightsClass);
+  select(".similar").after(...createRightsMarks(row, display));
 
   const view = getView();
   if (view.like === String(id)) card.append(createElement("p", { className: "picked" }, "The photo that you picked"));
@@ -74,13 +56,14 @@ export function createCard(row, description) {
 }
 
 /** Returns the whole image of `row`, or an empty list if it has none. */
-export function createImages(row, description) {
-  const { image, caption } = chooseColumns(description);
-  return row[image] ? [createImage(row[image], row[caption] ?? "")] : [];
+export function createImages(row, { display }) {
+  const url = getValue(row, display.image_column) ?? getValue(row, display.thumbnail_column);
+  return url ? [createImage(url, getValue(row, display.caption_column) ?? "")] : [];
 }
 
+/** Without `noopener`, the new tab would get a copy of the token. */
 export function openBlob(url) {
-  open(getBlobPath(url), "_blank");
+  open(getBlobPath(url), "_blank", "noopener");
 }
 
 /** Returns a term and a definition for every column of `row`. A blob's button calls `onOpen` with its column. */
