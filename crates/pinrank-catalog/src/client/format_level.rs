@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use pinrank_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,12 @@ impl FormatLevel {
 
     /// Returns the operation that stores this level.
     pub(crate) fn create_put(self) -> Operation {
-        Operation::put(FORMAT_LEVEL_KEY, encode_record(&FormatLevelRecord { level: self }))
+        Operation::put(FORMAT_LEVEL_KEY, self.encode())
+    }
+
+    /// Returns the value of [`FORMAT_LEVEL_KEY`] at this level.
+    pub(crate) fn encode(self) -> Bytes {
+        encode_record(&FormatLevelRecord { level: self })
     }
 }
 
@@ -84,7 +90,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Stores `level` without checking the members, as a test of an upgrade needs.
+    /// Stores `level` and nothing else, for a test without node identities.
     pub async fn force_format_level(&self, level: FormatLevel) -> Result<()> {
         self.transact_idempotent(crate::Transaction::new([], [level.create_put()])).await?;
         self.read_format_level().await.map(drop)

@@ -12,11 +12,14 @@ use tokio::sync::watch;
 use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
 use super::{MirrorState, SharedTask, spawn_shared_task};
 use crate::{
-    Catalog, CatalogConfig, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value,
+    Catalog, CatalogConfig, Compare, FormatLevel, KeyRange, Operation, RangeQuery, Transaction,
+    encode_record, encode_value,
 };
 
 /// Followed by the ID of each node that has run and has not been removed. Holds its [`NodeInfo`].
 pub const NODE_PREFIX: &str = "cluster/nodes/";
+/// Followed by a member's ID. Holds its [`SupportRecord`]. A node of 0.2.0 writes none.
+pub(super) const SUPPORT_PREFIX: &str = "cluster/supported-levels/";
 /// The interval doubles after each check, because a delayed write becomes ever less likely.
 const MIN_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(320);
@@ -67,6 +70,11 @@ pub struct NodeInfo {
     pub roles: Roles,
     /// The search group that the node was configured to join.
     pub search_group: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SupportRecord {
+    pub max_format_level: FormatLevel,
 }
 
 /// This node's registration, and its view of the live nodes.
@@ -242,7 +250,10 @@ async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<MemberRecor
     let lease = catalog.grant_lease(catalog.get_member_ttl()).await?;
     let record = MemberRecord { node: node.clone(), lease, has_left: false };
     let put = Operation::put_with_lease(format_member_key(node.id), encode_value(&record), lease);
-    catalog.transact_idempotent(Transaction::new([], [put])).await?;
+    let support = encode_record(&SupportRecord { max_format_level: FormatLevel::NEWEST });
+    let support_put =
+        Operation::put_with_lease(format!("{SUPPORT_PREFIX}{}", node.id), support, lease);
+    catalog.transact_idempotent(Transaction::new([], [put, support_put])).await?;
     Ok(record)
 }
 

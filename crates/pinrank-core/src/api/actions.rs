@@ -12,6 +12,7 @@ use super::encoding::{
 };
 use super::erasure::{ErasureList, ErasureStatus};
 use super::results::*;
+use super::upgrade::UpgradeStatus;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
 
 /// The record of a request ID with this prefix lasts until an hour after [`ReleaseImportRecords`].
@@ -446,6 +447,12 @@ define_actions! {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;
+
+    /// Returns the cluster's format level, and the highest one that each running node supports.
+    "describe_upgrade", Admin, Idempotent: DescribeUpgrade {} -> UpgradeStatus;
+
+    /// Raises the format level to the newest, after which the previous release cannot run.
+    "finalize_upgrade", Admin, Idempotent: FinalizeUpgrade {} -> UpgradeStatus;
 
     /// Creates an access token.
     "create_token", Admin, AtMostOnce: CreateToken {

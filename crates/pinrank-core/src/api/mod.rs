@@ -9,6 +9,7 @@ mod erasure;
 mod id_syntax;
 mod read;
 mod results;
+mod upgrade;
 
 pub use acknowledgment::*;
 pub use actions::*;
@@ -19,3 +20,4 @@ pub use erasure::*;
 pub use id_syntax::IdSyntax;
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};
 pub use results::*;
+pub use upgrade::{NodeFormatLevel, UpgradeStatus};

@@ -108,6 +108,8 @@ impl Coordinator {
             DeclareNodeDestroyed(action) => status::declare_node_destroyed(context, action.node_id).await.map(|()| Empty {}),
             DeclareUnknownNodesDestroyed(_) => tables.storage().declare_unknown_nodes_destroyed().await.map(|()| Empty {}),
             RemoveNode(action) => status::remove_node(context, action.node_id).await.map(|()| Empty {}),
+            DescribeUpgrade(_) => tables.catalog().describe_upgrade().await,
+            FinalizeUpgrade(_) => tables.catalog().finalize_upgrade().await,
             CreateToken(action, caller) => self.create_token(action, caller).await,
             ListTokens(_) => self.list_tokens().await,
             RevokeToken(action) => self.revoke_token(action.token_id).await.map(|()| Empty {}),
@@ -204,7 +206,8 @@ impl Coordinator {
 /// Returns whether `A` acknowledges a change of the catalog, other than the renewal of a lease.
 fn is_state_change<A: Action>() -> bool {
     A::RETRY_SAFETY != RetrySafety::Idempotent
-        || [RevokeToken::NAME, PinSnapshot::NAME, ReleaseLease::NAME].contains(&A::NAME)
+        || [FinalizeUpgrade::NAME, RevokeToken::NAME, PinSnapshot::NAME, ReleaseLease::NAME]
+            .contains(&A::NAME)
 }
 
 fn describe_column(field: &Field) -> ColumnDefinition {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pinrank_catalog::{NodeInfo, encode_value};
+use pinrank_catalog::{FormatLevel, NodeInfo, encode_value};
 use pinrank_core::{ClusterId, Error, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_storage::StorageStatus;
@@ -75,6 +75,7 @@ struct ClusterStatus {
     state: State,
     problems: Vec<Problem>,
     cluster_id: ClusterId,
+    format_level: FormatLevel,
     catalog_alarms: BTreeSet<String>,
     nodes: Vec<MemberStatus>,
     down_nodes: Vec<NodeInfo>,
@@ -129,6 +130,7 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
         state: summary.get_state(),
         problems,
         cluster_id: context.cluster_id,
+        format_level: context.tables.catalog().read_format_level().await?,
         catalog_alarms: statuses.flat_map(|status| status.catalog_alarms.clone()).collect(),
         nodes,
         down_nodes,

@@ -13,6 +13,7 @@ mod status;
 mod table;
 mod takedown;
 mod token;
+mod upgrade;
 mod write;
 
 use anyhow::{Context, Result};
@@ -57,6 +58,8 @@ pub enum ClientCommand {
     Tag(Invocation<Group<snapshot::TagCommand>>),
     /// Create, list and revoke access tokens.
     Token(Invocation<Group<token::TokenCommand>>),
+    /// Follow and finalize an upgrade to this release.
+    Upgrade(Invocation<Group<upgrade::UpgradeCommand>>),
     /// Merge small segments and drop deleted rows.
     Compact(Invocation<table::CompactCommand>),
     /// Delete the files that no retained version needs.
@@ -109,6 +112,7 @@ impl ClientCommand {
             Self::Lease(call) => call.command.subcommand.run(&call.options).await,
             Self::Tag(call) => call.command.subcommand.run(&call.options).await,
             Self::Token(call) => call.command.subcommand.run(&call.options).await,
+            Self::Upgrade(call) => call.command.subcommand.run(&call.options).await,
             Self::Compact(call) => call.command.run(&call.options).await,
             Self::Gc(call) => call.command.run(&call.options).await,
             Self::Status(call) => call.command.run(&call.options).await,

@@ -155,6 +155,7 @@ fn summarize_cluster(status: &Value) -> Value {
         "state": status["state"],
         "problems": status["problems"],
         "cluster_id": status["cluster_id"],
+        "format_level": status["format_level"],
         "store": storage["store"],
         "replica_count": storage["replica_count"],
         "is_replicated": storage["is_replicated"],

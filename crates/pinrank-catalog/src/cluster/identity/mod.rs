@@ -3,6 +3,7 @@
 mod admission;
 mod callers;
 mod evidence;
+mod finalization;
 mod restore;
 #[cfg(test)]
 mod simulation;
@@ -27,12 +28,12 @@ pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
 use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
-use self::verifier::{CLUSTER_ID_KEY, CatalogView, STATE_KEY, Verifier};
+use self::verifier::{
+    CLUSTER_ID_KEY, CatalogView, STATE_KEY, Verifier, decode_cluster_id, encode_cluster_id,
+};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
-use crate::{
-    Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_value,
-};
+use crate::{Catalog, Compare, FormatLevel, Operation, Revision, Transaction};
 
 const LOCK_FILE_NAME: &str = "identity.lock";
 
@@ -230,9 +231,9 @@ async fn open_identity(
         failure: SetOnce::new(),
     });
     witness.catalog.observe_revision(checkpoint.revision);
+    witness.catalog.read_format_level().await?;
     witness.catalog.set_guard(witness.create_guard());
     witness.persist_evidence().await;
-    witness.catalog.read_format_level().await?;
     let requests = witness.catalog.subscribe_to_evidence_requests();
     let _task = spawn_shared_task(witness.clone().run(requests));
     Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
@@ -253,7 +254,7 @@ fn load_evidence(path: &Path, identity: StoredIdentity) -> Result<Option<Evidenc
 }
 
 async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
-    catalog.get_in_background(CLUSTER_ID_KEY).await?.as_ref().map(KeyValue::decode).transpose()
+    catalog.get_in_background(CLUSTER_ID_KEY).await?.as_ref().map(decode_cluster_id).transpose()
 }
 
 async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
@@ -261,14 +262,14 @@ async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
         return Ok(cluster_id);
     }
     let cluster_id = ClusterId::generate();
-    let put = Operation::put(CLUSTER_ID_KEY, encode_value(&cluster_id));
+    let put = Operation::put(CLUSTER_ID_KEY, encode_cluster_id(cluster_id));
     let transaction = Transaction::new(
         [Compare::absent(CLUSTER_ID_KEY)],
         [put, FormatLevel::NEWEST.create_put()],
     )
     .with_failure([Operation::get(CLUSTER_ID_KEY)]);
     let result = catalog.transact_idempotent(transaction).await?;
-    result.get_entry(0).map_or(Ok(cluster_id), KeyValue::decode)
+    result.get_entry(0).map_or(Ok(cluster_id), decode_cluster_id)
 }
 
 fn lock_directory(path: &Path) -> Result<File> {

@@ -13,7 +13,10 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 use crate::local::{DurableState, LocalBackend};
-use crate::{KeyRange, Membership, NodeInfo, RangeResult, Revision, Roles, WatchStream};
+use crate::{
+    KeyRange, KeyValue, Membership, NodeInfo, RangeResult, Revision, Roles, WatchStream,
+    encode_value,
+};
 
 const NODE_COUNT: usize = 3;
 const DATA_KEY: &str = "data";

@@ -6,7 +6,7 @@
 use pinrank_core::{ClusterId, Error, Result};
 
 use super::read_cluster_id;
-use super::verifier::{CLUSTER_ID_KEY, STATE_KEY};
+use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, encode_cluster_id};
 use crate::{
     Catalog, Compare, KeyRange, Membership, Operation, RangeQuery, Transaction, encode_value,
 };
@@ -15,8 +15,13 @@ use crate::{
 const LEGACY_HEAD_PREFIX: &str = "heads/";
 
 async fn is_upgraded(catalog: &Catalog, cluster_id: ClusterId) -> Result<bool> {
-    let has_checksum = Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id));
-    Ok(catalog.transact(Transaction::new([has_checksum], [])).await?.succeeded)
+    for value in [encode_value(&cluster_id), encode_cluster_id(cluster_id)] {
+        let has_checksum = Compare::value(CLUSTER_ID_KEY, value);
+        if catalog.transact(Transaction::new([has_checksum], [])).await?.succeeded {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Fails with a retryable error while a node of a build without checksums is a member. One of 0.1.0

@@ -1,13 +1,34 @@
 //! Compares evidence with the catalog, and records a rollback in the catalog.
 
+use bytes::Bytes;
 use pinrank_core::{ClusterId, Error, NodeId, Result};
 
 use super::evidence::{ClusterState, Evidence, Rollback, STATE_FORMAT_VERSION, WitnessRecord};
-use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction};
+use crate::{
+    Catalog, Compare, KeyValue, Operation, Revision, Transaction, decode_versioned_value,
+    encode_versioned_value,
+};
 
 pub(super) const CLUSTER_ID_KEY: &str = "cluster/id";
 pub(super) const STATE_KEY: &str = "cluster/state";
 pub(super) const WITNESS_PREFIX: &str = "cluster/witnesses/";
+
+/// Has the layout of version 1, which a cluster keeps while nodes of 0.2.0 may join it.
+const CLUSTER_ID_FORMAT_VERSION: u8 = 2;
+
+/// Returns the value of [`CLUSTER_ID_KEY`] from format level 2 on.
+pub(super) fn encode_cluster_id(cluster_id: ClusterId) -> Bytes {
+    encode_versioned_value(CLUSTER_ID_FORMAT_VERSION, &cluster_id)
+}
+
+pub(super) fn decode_cluster_id(entry: &KeyValue) -> Result<ClusterId> {
+    match entry.value.first() {
+        Some(&CLUSTER_ID_FORMAT_VERSION) => {
+            decode_versioned_value(CLUSTER_ID_FORMAT_VERSION, &entry.value)
+        }
+        _ => entry.decode(),
+    }
+}
 
 pub(super) fn format_witness_key(node_id: NodeId) -> String {
     format!("{WITNESS_PREFIX}{node_id}")
@@ -72,7 +93,7 @@ impl Verifier {
         let read = Transaction::new([], keys.map(Operation::get))
             .with_failure([Operation::delete(WITNESS_PREFIX)]);
         let result = self.catalog.transact_idempotent(read).await?;
-        check_cluster_id(result.get_entry(0).map(KeyValue::decode).transpose()?, self.cluster_id)?;
+        check_cluster_id(result.get_entry(0).map(decode_cluster_id).transpose()?, self.cluster_id)?;
         let (state, state_revision, is_state_outdated) = match result.get_entry(1) {
             Some(entry) => (
                 ClusterState::decode(entry)?,

@@ -17,12 +17,12 @@ use super::EvidenceStore;
 use super::evidence::{ClusterState, Evidence, WitnessRecord};
 use super::restore::{RESTORE_ID_KEY, detect_restore};
 use super::stored::write_evidence;
-use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, format_witness_key};
+use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, encode_cluster_id, format_witness_key};
 use crate::client::{EvidenceRequest, FORMAT_LEVEL_KEY};
 use crate::cluster::member_view::MEMBER_PREFIX;
 use crate::{
-    Catalog, Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
-    encode_value,
+    Catalog, Compare, CompareOperator, CompareTarget, FormatLevel, KeyRange, Operation, RangeQuery,
+    Transaction, encode_value,
 };
 
 /// The shortest time between two checkpoints of a node that writes data.
@@ -63,11 +63,15 @@ impl Witness {
         let key = format_witness_key(node_id);
         let preceding_revision = CompareTarget::ModRevision(checkpoint.revision - 1);
         let mut compares = vec![
-            Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id)),
             Compare::value(&key, encode_value(&self.record)),
             Compare::new(key, CompareOperator::Greater, preceding_revision),
             Compare::absent(RESTORE_ID_KEY),
         ];
+        // A finalization changes both values. The random process ID identifies the cluster too.
+        if self.catalog.get_format_level() == FormatLevel::NEWEST {
+            compares.push(Compare::value(CLUSTER_ID_KEY, encode_cluster_id(cluster_id)));
+            compares.push(Compare::value(FORMAT_LEVEL_KEY, FormatLevel::NEWEST.encode()));
+        }
         if !self.is_state_outdated.load(Ordering::Acquire) {
             compares.push(Compare::value(STATE_KEY, self.state.encode()));
         }
@@ -203,8 +207,14 @@ impl Witness {
         let mut revision = self.evidence.lock().checkpoint.revision;
         loop {
             self.catalog.watch_range(KeyRange::key(STATE_KEY), revision + 1).next().await;
-            match self.catalog.transact(Transaction::new(self.create_guard(), [])).await {
-                Ok(result) if result.succeeded => revision = result.revision,
+            let read = Transaction::new(self.create_guard(), [Operation::get(FORMAT_LEVEL_KEY)]);
+            match self.catalog.transact(read).await {
+                Ok(result)
+                    if result.succeeded
+                        && self.catalog.observe_format_level(result.get_entry(0)).is_ok() =>
+                {
+                    revision = result.revision;
+                }
                 Ok(_) => return,
                 Err(_) => sleep(MIN_CHECKPOINT_INTERVAL).await,
             }
@@ -234,6 +244,11 @@ impl Witness {
                 return error;
             }
         };
+        if let Err(error) = verifier.catalog.read_format_level().await
+            && !error.is_retryable()
+        {
+            return error;
+        }
         if let Ok((_, Some(_))) = detect_restore(&verifier.catalog).await {
             return Error::conflict("the catalog was restored from a snapshot; restart this node");
         }

@@ -89,7 +89,8 @@ impl Database {
             let Record { key, create_revision, value } = Record::decode(value)?;
             if key == CATALOG_ID_KEY.as_bytes() {
                 let id = decode_stored_value(CATALOG_ID_KEY, &value).unwrap_or(&value);
-                let hash = compute_hash(&key, id);
+                // The format version is no part of the ID. Hosts of 0.2.0 hash version 1.
+                let hash = compute_hash(&key, &[&[1], id.get(1..).unwrap_or_default()].concat());
                 database.catalog_id = Some(CatalogId { revision: create_revision, hash });
             }
             let is_deletion = record_key.len() > RECORD_KEY_BYTES;
