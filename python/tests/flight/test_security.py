@@ -70,7 +70,7 @@ def test_every_node_refuses_a_revoked_token(cluster, stock_client):
 
     created = stock_client.call_action("create_token", role="read", name="viewer")
     entry = {"token_id": created["token_id"], "role": "read", "name": "viewer"}
-    entry |= {"tables": None, "expires_at": None}
+    entry |= {"tables": None, "reference_prefixes": [], "expires_at": None}
     assert entry in stock_client.call_action("list_tokens")["tokens"]
     assert not any(map(is_refused, cluster.urls))
     stock_client.call_action("revoke_token", token_id=created["token_id"])
