@@ -13,9 +13,8 @@ between. The alternatives below were reasoned about, not built.
 | Probing the table for a chunk's IDs | Cannot tell "never committed" from "committed, then deleted" |
 | **A log entry before and after each chunk** | Chunks in flight at a crash are undecidable after an hour |
 
-The last is built. In its undecidable case the import stops and asks for `--repeat-unconfirmed`. Errors
-and the first Ctrl-C let the chunks in flight finish, so only a crash or a lost reply leads there.
-Closing the gap needs request IDs with a longer lifetime in the catalog.
+The last was built first, as a local file. A run without that file wrote every chunk again, so the log
+[moved into the catalog](import-progress.md).
 
 An ID in two chunks would make the result depend on commit order. Ordered commits would serialize the
 import, so a first pass refuses repeated IDs. It also yields row counts and the types of JSON.

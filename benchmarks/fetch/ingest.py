@@ -54,7 +54,6 @@ def upsert_streams(
 def import_file(path: Path, cluster: LocalCluster, table: pinrank.Table) -> None:
     environment = os.environ | cluster.environment
     command = ["pinrank", "import", table.name, str(path)]
-    command.append(f"--progress-file={cluster.directory / 'import.jsonl'}")
     subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
 
 

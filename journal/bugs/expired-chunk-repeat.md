@@ -1,5 +1,7 @@
 # A chunk that was repeated after an hour revived deleted rows
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** The model that built the import reasoned that `--repeat-unconfirmed` undoes later deletes. An independent
 model that tested export, import and upgrades reasoned the same of an import that is suspended with a chunk in flight.
 

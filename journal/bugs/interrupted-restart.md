@@ -1,5 +1,7 @@
 # An interrupted `import --restart` of .npy files could not be resumed
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** An independent model that tested the fixes of the import killed an import, and then its restart. The resume
 asked for `--first-id`. No release had this bug.
 

@@ -1,5 +1,7 @@
 # A resumed import skipped rows that a restore of the cluster had lost
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** An independent model that tested export, import and upgrades restored a stopped cluster's directory and
 repeated an import. It exited with 0, with 11 of 200 rows.
 

@@ -1,5 +1,7 @@
 # A resumed import misjudged its files and its rows
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** An independent model that tested export, import and upgrades renamed a job's directory, and the resume
 revived deleted rows. So did the repeat of an import that could not print its result. Later, an independent model that
 tested the operator tools replaced a file with one of equal size and time, and got a mixture of both; it also erased

@@ -1,5 +1,7 @@
 # A resumed import ignored a changed `--blob-root`
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** An independent model that tested the operator tools interrupted an import, corrected its root, and repeated it.
 It exited with 0, and the first rows kept the other root's files.
 

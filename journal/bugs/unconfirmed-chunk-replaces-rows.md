@@ -1,5 +1,7 @@
 # A resume repeated an unconfirmed chunk without looking up its IDs
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** By reading, by the model that added the lookup for unsent chunks. If a chunk was in flight at a crash and
 never committed, its repeat could erase another writer's value with an omitted key, or replace a row with a default ID.
 

@@ -1,5 +1,7 @@
 # The resume of an import of 0.1.0 discarded a committed chunk
 
+This concerns the local progress file of 0.2.0. [Progress in the catalog](../import-progress.md) replaced it, and the tests of its formats.
+
 **Found.** An independent model that tested the operator tools killed a .npy import, upgraded, and resumed. The resume asked
 for `--first-id`, and then revived deleted rows. No release had this bug.
 

@@ -111,9 +111,35 @@ def test_partition_keys_become_columns(importer):
     )
     pq.write_to_dataset(rows, importer.directory, partition_cols=["rights", "year", "code"])
     assert importer.import_rows().to_pylist() == rows.to_pylist()
-    assert (
-        importer.import_rows(*importer.directory.rglob("*.parquet")).to_pylist() == rows.to_pylist()
-    )
+    paths = importer.directory.rglob("*.parquet")
+    assert importer.import_rows(*paths, "--restart").to_pylist() == rows.to_pylist()
+
+
+def test_sheet_without_an_id_column_gets_ids_only_on_request(importer):
+    importer.write_text("assets.csv", "asset_id\nA-2\nA-3\n")
+    np.save(importer.create_path("assets.npy"), np.ones((2, 2), np.float32))
+    importer.assert_refused("--id-column, or pass --first-id 0")
+    assert importer.import_rows(".", "--first-id=5")["id"].to_pylist() == [5, 6]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--column=a=Utf8", "--column=a=Int32"],
+        ["--blob-from=image=a", "--blob-from=image=b", "--blob-root=."],
+    ],
+)
+def test_option_that_names_a_column_twice_is_refused(importer, options):
+    importer.write_parquet("rows.parquet", create_rows([1], a=["1"], b=["2"]))
+    importer.assert_refused("twice", ".", *options)
+
+
+def test_matrix_beside_rows_with_ids_gets_ids_only_on_request(importer):
+    importer.write_parquet("rows.parquet", create_rows([7]))
+    importer.assert_refused("--first-id has no effect", ".", "--first-id=0")
+    np.save(importer.create_path("more.npy"), np.ones((2, 2), np.float32))
+    importer.assert_refused("pass --first-id")
+    assert importer.import_rows(".", "--first-id=8")["id"].to_pylist() == [7, 8, 9]
 
 
 def test_numbered_shards_get_ids_in_numeric_order(importer):

@@ -64,27 +64,6 @@ def test_changed_object_does_not_block_the_restore_of_other_rows(reference_impor
     assert images == [str(index).encode() for index in range(19)]
 
 
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_unconfirmed_chunk_with_a_vanished_object_is_applied_once(
-    reference_importer, tmp_path, is_committed
-):
-    importer, progress_path = reference_importer, tmp_path / "progress"
-    command = [BINARY_PATH, "import", "restored", "records", f"--progress-file={progress_path}"]
-    with open("/dev/full", "w") as output:
-        options = {"env": importer.environment, "cwd": importer.directory, "stdout": output}
-        assert subprocess.call(command, **options) == 1
-        header, start = progress_path.read_text().splitlines(keepends=True)[:2]
-        progress_path.write_text(
-            header
-            + (start if is_committed else start.replace("pinrank-import/", "pinrank-import/0"))
-        )
-        importer.client.open_table("restored").delete(range(20))
-        (tmp_path / "objects/0").unlink()
-        assert subprocess.call(command, **options) == 1
-    (tmp_path / "objects/0").write_text("0")
-    assert importer.import_rows(*command[3:]).num_rows == (0 if is_committed else 20)
-
-
 @pytest.mark.parametrize(
     ("data_type", "value"),
     [
@@ -157,7 +136,7 @@ def test_large_barred_id_is_printed_as_a_string(importer):
     path = importer.write_parquet("rows.parquet", create_rows([row_id]))
     importer.import_rows()
     importer.client.open_table(importer.table_name).take_down([row_id])
-    command = [BINARY_PATH, "import", importer.table_name, path, "--json"]
+    command = [BINARY_PATH, "import", importer.table_name, path, "--restart", "--json"]
     summary = json.loads(subprocess.check_output(command, env=importer.environment))
     assert summary["barred_ids"] == [str(row_id)]
 

@@ -124,7 +124,7 @@ def test_range_index_that_is_no_column_of_the_table_is_reported(importer):
     frame = rows.to_pandas().rename_axis("line")
     frame.to_parquet(importer.create_path("rows.parquet"))
     assert "range index 'line'" in importer.run_command("import", importer.table_name, ".")
-    assert importer.import_rows().to_pylist() == rows.to_pylist()
+    assert importer.import_rows(".", "--restart").to_pylist() == rows.to_pylist()
 
 
 def test_values_in_a_footer_are_no_boundary_of_concatenated_files(importer):

@@ -113,7 +113,7 @@ def test_json_documents_and_names_with_an_underscore(importer):
     importer.write_text("array.json", json.dumps(rows[1:], indent=2))
     importer.write_text(".hidden.json", json.dumps(rows[0]))
     assert ".hidden.json" in importer.run_command("import", importer.table_name, ".")
-    assert importer.import_rows().to_pylist() == rows
+    assert importer.import_rows(".", "--restart").to_pylist() == rows
 
 
 @pytest.mark.parametrize("delimiter", [",", ";", "\t"])

@@ -481,7 +481,7 @@ def test_import_and_reads_outlast_throttling(archive):
     for trigger in triggers:
         archive.s3.throttle_from(*trigger)
         options = ["--reference-column=image", "--blob-from=copy=path", blob_root]
-        rows = archive.importer.import_rows("rows.jsonl", *options)
+        rows = archive.importer.import_rows("rows.jsonl", *options, "--restart")
         assert archive.s3.throttled_request is None
         assert rows["image"].to_pylist() == rows["copy"].to_pylist() == list(images)
     table = archive.client.open_table(archive.name)

@@ -277,7 +277,7 @@ def test_returned_value_is_a_literal_that_selects_its_rows(source, read_json_row
 
 def test_export_round_trips(source, client, table_name, run_command, tmp_path):
     run_command("export", source.name, tmp_path / "backup")
-    run_command("import", table_name, tmp_path / "backup", "--progress-file", tmp_path / "progress")
+    run_command("import", table_name, tmp_path / "backup")
     assert_stored(client.open_table(table_name))
 
 

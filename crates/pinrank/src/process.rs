@@ -41,13 +41,17 @@ pub fn raise_file_limit() {
 
 /// Creates the private directory `$XDG_STATE_HOME/pinrank/{name}`, and returns its path.
 pub fn create_state_directory(name: &str) -> Result<PathBuf> {
-    let state_home = std::env::var_os("XDG_STATE_HOME")
-        .map(PathBuf::from)
-        .filter(|path| path.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
-        .context("neither XDG_STATE_HOME nor HOME is set")?;
-    let path = state_home.join("pinrank").join(name);
+    let path = find_state_directory(name).context("neither XDG_STATE_HOME nor HOME is set")?;
     let outcome = DirBuilder::new().recursive(true).mode(0o700).create(&path);
     outcome.with_context(|| format!("cannot create {}", path.display()))?;
     Ok(path)
+}
+
+/// Returns the path of [`create_state_directory`], which need not exist.
+pub fn find_state_directory(name: &str) -> Option<PathBuf> {
+    let state_home = std::env::var_os("XDG_STATE_HOME")
+        .map(PathBuf::from)
+        .filter(|path| path.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state_home.join("pinrank").join(name))
 }

@@ -125,10 +125,13 @@ impl Client {
         mut data: WriteData,
     ) -> Result<Acknowledgment> {
         let request_id = match &mut command {
-            WriteCommand::Create(definition) => &mut definition.request_id,
-            WriteCommand::Upsert(write) | WriteCommand::Merge(write) => &mut write.request_id,
+            WriteCommand::Create(definition) => Some(&mut definition.request_id),
+            WriteCommand::Upsert(write) | WriteCommand::Merge(write) => Some(&mut write.request_id),
+            WriteCommand::Import(_) => None,
         };
-        request_id.get_or_insert_with(generate_request_id);
+        if let Some(request_id) = request_id {
+            request_id.get_or_insert_with(generate_request_id);
+        }
         data.buffer_prefix().await?;
         let mut first_node = if data.is_direct() { self.choose_load_target().await } else { None };
         let mut body = serde_json::to_value(&command).map_err(Error::invalid_argument)?;

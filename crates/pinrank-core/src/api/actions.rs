@@ -11,6 +11,9 @@ use super::encoding::{
     deserialize_write_ids,
 };
 use super::erasure::{ErasureList, ErasureStatus};
+use super::import::{
+    ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
+};
 use super::results::*;
 use super::upgrade::UpgradeStatus;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
@@ -295,7 +298,61 @@ define_actions! {
         pub table: String,
     } -> VersionList;
 
-    /// Lists the chunks of an import that the table has committed.
+    /// Returns whether an import is new, unfinished or finished.
+    "describe_import", Write, Idempotent: DescribeImport {
+        /// The table's name.
+        pub table: String,
+        /// The hash of the import's input.
+        pub import_id: ImportHash,
+    } -> ImportDescription;
+
+    /// Lists the committed chunks of a table's unfinished imports.
+    "list_import_chunks", Write, Idempotent: ListImportChunks {
+        /// The table's name.
+        pub table: String,
+        /// The `next_page_token` of the previous page.
+        pub page_token: Option<String>,
+    } -> ImportChunkList;
+
+    /// Begins a run of an import. No chunk of an earlier run can commit afterwards.
+    "begin_import", Write, Idempotent: BeginImport {
+        /// The table's name.
+        pub table: String,
+        /// The new run.
+        pub run: ImportRun,
+        /// The call fails with `CONFLICT` if the import has another state.
+        pub expected_state: ImportState,
+        /// Other imports that share a source with this one. Their runs are stopped too.
+        pub superseded_import_ids: Vec<ImportHash>,
+        /// Releases the records of the table's unfinished imports of release 0.2.0.
+        pub release_legacy_chunks: bool,
+    } -> Empty;
+
+    /// Deletes the records of the chunks of some sources, so that their rows are written again.
+    "discard_import_chunks", Write, Idempotent: DiscardImportChunks {
+        /// The table's name.
+        pub table: String,
+        /// The latest run of the import that writes them again.
+        pub run: ImportRun,
+        /// The `content_hash` of each source.
+        pub content_hashes: Vec<ImportHash>,
+    } -> Empty;
+
+    /// Records that an import is complete, in place of its chunks.
+    "finish_import", Write, Idempotent: FinishImport {
+        /// The table's name.
+        pub table: String,
+        /// The import's latest run.
+        pub run: ImportRun,
+        /// The version of the import's oldest chunk that no restore has undone.
+        pub first_version: u64,
+        /// The imports that the run superseded, and that end with it.
+        pub superseded_import_ids: Vec<ImportHash>,
+        /// Keeps the records of the chunks, because an unfinished import needs them.
+        pub keep_chunks: bool,
+    } -> Empty;
+
+    /// Lists the committed chunks of an import of release 0.2.0.
     "list_import_records", Write, Idempotent: ListImportRecords {
         /// The table's name.
         pub table: String,
@@ -303,7 +360,7 @@ define_actions! {
         pub request_ids: Vec<String>,
     } -> ImportRecordList;
 
-    /// Lets the request records of an import's chunks expire in an hour.
+    /// Lets the request records of an import of release 0.2.0 expire in an hour.
     "release_import_records", Write, Idempotent: ReleaseImportRecords {
         /// The table's name.
         pub table: String,
@@ -522,6 +579,8 @@ pub enum WriteCommand {
     Upsert(WriteRows),
     /// Sets the stream's columns in the rows with its IDs.
     Merge(WriteRows),
+    /// Like `Upsert`, for a chunk of an import.
+    Import(WriteChunk),
 }
 
 /// The parameters of an upsert or a merge.
@@ -546,6 +605,7 @@ impl WriteCommand {
         match self {
             Self::Create(CreateTable { table, .. })
             | Self::Upsert(WriteRows { table, .. })
+            | Self::Import(WriteChunk { table, .. })
             | Self::Merge(WriteRows { table, .. }) => table,
         }
     }

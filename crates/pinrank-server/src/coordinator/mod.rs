@@ -155,6 +155,9 @@ impl Coordinator {
             WriteCommand::Upsert(write) => {
                 metrics::observe_request("upsert", writer.upsert(write, batches)).await
             }
+            WriteCommand::Import(write) => {
+                metrics::observe_request("upsert", writer.import_chunk(write, batches)).await
+            }
             WriteCommand::Merge(write) => {
                 metrics::observe_request("merge", writer.merge(write, batches)).await
             }

@@ -196,6 +196,9 @@ impl TableWriter {
                         if let Some(acknowledgment) = self.check_uploads(&change).await? {
                             return Ok(acknowledgment);
                         }
+                        if let Some(record) = request.find_chunk_record() {
+                            record.check_compares(tables.catalog()).await?;
+                        }
                         change.fences.check_fences(tables).await?;
                     }
                 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::{Stream, TryStreamExt};
-use pinrank_core::api::{Acknowledgment, WriteRows};
+use pinrank_core::api::{Acknowledgment, ImportChunk, WriteRows};
 use pinrank_core::{ErrorCode, Result, TableSchema};
 
 use super::idempotency::fence::{Fence, convert_unfenced_error};
@@ -19,9 +19,9 @@ use crate::TableSelector;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 
-#[derive(Clone, Copy, PartialEq)]
-enum InputKind {
-    Upsert,
+#[derive(PartialEq)]
+pub(super) enum InputKind {
+    Upsert(Option<ImportChunk>),
     Merge,
 }
 
@@ -34,7 +34,7 @@ impl TableWriter {
         write: WriteRows,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
-        self.commit_batches(InputKind::Upsert, write, batches).await
+        self.commit_batches(InputKind::Upsert(None), write, batches).await
     }
 
     /// Sets the columns of `batches` in the rows with their IDs, and reports the absent IDs.
@@ -57,7 +57,7 @@ impl TableWriter {
         self.commit_input(InputKind::Merge, write, &column_names.into(), open_batches).await
     }
 
-    async fn commit_batches(
+    pub(super) async fn commit_batches(
         &self,
         kind: InputKind,
         write: WriteRows,
@@ -125,7 +125,9 @@ impl TableWriter {
         reader.max_item_count = self.context.max_row_item_count;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
-            InputKind::Upsert => stage_rows(&upload, &mut reader).await.map(|all| segments = all),
+            InputKind::Upsert(_) => {
+                stage_rows(&upload, &mut reader).await.map(|all| segments = all)
+            }
             InputKind::Merge => stage_values(&upload, &mut reader).await.map(|all| values = all),
         };
         if let Err(error) = staging {
@@ -162,7 +164,7 @@ impl TableWriter {
         let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
         let (ticket, unconverted_rows) = (upload.create_ticket(), hasher.get_hash());
         let mutation = Arc::new(match kind {
-            InputKind::Upsert => Mutation::Upsert(Input {
+            InputKind::Upsert(_) => Mutation::Upsert(Input {
                 schema,
                 columns,
                 chunks: segments,
@@ -186,6 +188,7 @@ impl TableWriter {
             fingerprint: add_parameters(fingerprint),
             base_version,
             mutation,
+            import_chunk: if let InputKind::Upsert(chunk) = kind { chunk } else { None },
         })
         .await
     }

@@ -17,6 +17,7 @@ mod draft;
 mod execution;
 mod forwarded_rows;
 mod idempotency;
+mod import_progress;
 mod input;
 mod maintenance;
 mod metrics;

@@ -324,6 +324,8 @@ impl TableQueue {
             transaction.compares.push(key.compare_absent());
             transaction.success.push(key.encode_record(&record));
             transaction.failure.push(key.get_record());
+            let chunk_record = change.request.find_chunk_record();
+            transaction.success.extend(chunk_record.map(|record| record.create_put(version)));
         }
         Ok(append)
     }

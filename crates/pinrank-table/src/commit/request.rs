@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pinrank_core::api::ColumnDefinition;
+use pinrank_core::api::{ColumnDefinition, ImportChunk};
 use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub(super) struct WriteRequest {
     /// The write is refused if one of its rows differs from what it was in this version.
     pub base_version: Option<u64>,
     pub mutation: Arc<Mutation>,
+    /// The commit records it. A node of release 0.2.0 refuses the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import_chunk: Option<ImportChunk>,
 }
 
 impl WriteRequest {

@@ -248,8 +248,15 @@ impl TableWriter {
         let fingerprint =
             complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
         let mutation = Arc::new(mutation);
-        let request =
-            WriteRequest { table_name, table_id, request_id, fingerprint, base_version, mutation };
+        let request = WriteRequest {
+            table_name,
+            table_id,
+            request_id,
+            fingerprint,
+            base_version,
+            mutation,
+            import_chunk: None,
+        };
         self.route_request(request).await
     }
 
@@ -276,6 +283,7 @@ impl TableWriter {
             fingerprint: Fingerprint::default(),
             base_version: write.base_version,
             mutation: Arc::new(Mutation::Delete { selection }),
+            import_chunk: None,
         });
         let acknowledgment = Change::new(self, &request, snapshot)
             .await?

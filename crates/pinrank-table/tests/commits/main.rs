@@ -6,6 +6,7 @@ mod compaction;
 mod feeds;
 mod forwarding;
 mod harness;
+mod import_progress;
 mod import_records;
 mod late_copies;
 mod model;

@@ -317,6 +317,9 @@ impl Change {
     pub fn list_preconditions(&self) -> Vec<Compare> {
         let mut compares = self.list_upload_compares();
         compares.extend(self.fences.list_compares());
+        compares.extend(
+            self.request.find_chunk_record().iter().flat_map(|record| record.list_compares()),
+        );
         if let TableEdit::Restore(restoration) = &self.edit {
             compares.push(restoration.guard.clone());
         }

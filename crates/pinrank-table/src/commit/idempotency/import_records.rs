@@ -1,13 +1,14 @@
-//! The request records of an import's chunks. An import can resume at any time, so they last until
-//! an hour after it releases them, or until the table is dropped.
+//! The request records of the chunks that release 0.2.0 imports, which its command still writes during
+//! an upgrade. They last until an hour after it releases them, or until the table is dropped.
 
 use std::collections::HashSet;
 
-use pinrank_catalog::{MAX_TRANSACTION_OPERATIONS, Transaction};
+use pinrank_catalog::{KeyRange, MAX_TRANSACTION_OPERATIONS, RangeQuery, Transaction};
 use pinrank_core::api::{IMPORT_REQUEST_ID_PREFIX, MAX_LISTED_REQUEST_IDS};
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, TableId};
 
-use super::request_log::{RECORDS_PER_READ, RequestId, RequestKey};
+use super::request_log::{RECORDS_PER_READ, RELEASE_PREFIX, RequestId, RequestKey};
+use crate::keys::TableKeys;
 use crate::{TableSelector, Tables};
 
 impl Tables {
@@ -33,8 +34,33 @@ impl Tables {
         table: TableSelector<'_>,
         request_ids: &[String],
     ) -> Result<()> {
-        // etcd refuses a transaction that writes a key twice.
-        let keys = HashSet::<_>::from_iter(self.create_import_keys(table, request_ids).await?);
+        let keys = self.create_import_keys(table, request_ids).await?;
+        self.release_records(HashSet::from_iter(keys)).await
+    }
+
+    /// Returns the keys of the records of the table's unfinished imports.
+    pub(in crate::commit) async fn list_unreleased_records(
+        &self,
+        table_id: TableId,
+    ) -> Result<HashSet<RequestKey>> {
+        let prefix = format!("{}imports/", TableKeys(table_id).table_prefix());
+        let create_query = |prefix| RangeQuery::new(KeyRange::prefix(prefix)).with_keys_only();
+        let records = self.catalog().read_range(create_query(prefix.clone())).await?;
+        let mut keys =
+            HashSet::from_iter(records.entries.into_iter().map(|entry| RequestKey(entry.key)));
+        if !keys.is_empty() {
+            let query = create_query(format!("{RELEASE_PREFIX}{prefix}"));
+            for entry in
+                self.catalog().read_range(query.with_revision(records.revision)).await?.entries
+            {
+                keys.remove(&RequestKey(entry.key[RELEASE_PREFIX.len()..].to_owned()));
+            }
+        }
+        Ok(keys)
+    }
+
+    /// `keys` is a set, because etcd refuses a transaction that writes a key twice.
+    pub(in crate::commit) async fn release_records(&self, keys: HashSet<RequestKey>) -> Result<()> {
         for keys in Vec::from_iter(keys).chunks(MAX_TRANSACTION_OPERATIONS) {
             let now_ms = self.clock().now_ms();
             let puts = Vec::from_iter(keys.iter().map(|key| key.put_release(now_ms)));

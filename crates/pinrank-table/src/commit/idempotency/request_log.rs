@@ -28,7 +28,7 @@ const ANNOTATION_FORMAT_VERSION: u8 = 6;
 const KEY_PREFIX: &str = "requests/";
 pub(in crate::commit) const FENCE_PREFIX: &str = "requests/fences/";
 /// Followed by the key of an import's record, which expires with this annotation.
-const RELEASE_PREFIX: &str = "requests/releases/";
+pub(super) const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
 const RETENTION_MS: u64 = 65 * 60 * 1000;

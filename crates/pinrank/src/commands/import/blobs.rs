@@ -79,10 +79,6 @@ impl BlobLoader {
         Self { root: None, references: self.references.clone() }
     }
 
-    pub fn list_blob_columns(&self) -> impl Iterator<Item = String> {
-        self.references.iter().map(|reference| reference.blob_column.clone())
-    }
-
     pub fn is_path_column(&self, name: &str) -> bool {
         self.references.iter().any(|reference| reference.path_column == name)
     }

@@ -13,8 +13,8 @@ use pinrank_core::TableSchema;
 use pinrank_core::api::MAX_LISTED_IDS;
 
 use super::columns::RowAssembler;
-use super::progress::{ChunkRecord, ProgressFile};
-use super::survey::CountedSplit;
+use super::profile::CountedSplit;
+use super::progress::Progress;
 use crate::commands::input::{Batches, ColumnHints, InputFile};
 
 /// A chunk may grow by this fraction of its size to take the last rows of its split, which would
@@ -26,8 +26,6 @@ pub(super) struct Chunk {
     pub file: Arc<InputFile>,
     pub rows: Range<u64>,
     pub batches: Vec<RecordBatch>,
-    /// The record of an earlier run that sent exactly these rows and got no acknowledgment.
-    pub unconfirmed: Option<ChunkRecord>,
 }
 
 impl Chunk {
@@ -36,19 +34,10 @@ impl Chunk {
         arrays.flat_map(|ids| ids.values()).copied().collect()
     }
 
-    /// Returns whether `table` has a row with one of the chunk's IDs, in `version` or else the latest.
-    pub async fn overlaps_table(
-        &self,
-        table: &Table,
-        id_column: &str,
-        version: Option<u64>,
-    ) -> Result<bool> {
+    /// Returns whether `table` has a row with one of the chunk's IDs.
+    pub async fn overlaps_table(&self, table: &Table, id_column: &str) -> Result<bool> {
         for ids in self.list_ids(id_column).chunks(MAX_LISTED_IDS) {
-            let mut query = table.get(ids.to_vec()).columns([""; 0]);
-            if let Some(version) = version {
-                query = query.version(version);
-            }
-            let mut rows = query.await?;
+            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
             while let Some(batch) = rows.try_next().await? {
                 if batch.num_rows() > 0 {
                     return Ok(true);
@@ -67,7 +56,7 @@ impl Chunk {
             batches.extend((start < end).then(|| batch.slice(start, end - start)));
             batch_start += batch.num_rows() as u64;
         }
-        Self { file: self.file.clone(), rows, batches, unconfirmed: None }
+        Self { file: self.file.clone(), rows, batches }
     }
 }
 
@@ -124,46 +113,21 @@ impl ChunkReader {
         Self { remainder: split, batches: None, batch, batch_rows }
     }
 
-    /// Blocks. An unconfirmed chunk keeps its boundaries, whatever the chunk size is now, because
-    /// its request ID stands for exactly those rows.
+    /// Blocks. Its rows depend only on the input, the chunk size and the rows that are committed.
     pub fn read_chunk(
         &mut self,
         converter: &RowConverter,
-        progress: &ProgressFile,
+        progress: &Progress,
     ) -> Result<Option<Chunk>> {
         let file = self.remainder.split.file.clone();
-        while !self.remainder.rows.is_empty() {
-            let Range { start, end } = self.remainder.rows;
-            let next_record = progress.find_chunk(&file, start..end);
-            let (end, max_bytes, unconfirmed) = match next_record {
-                None => (end, converter.chunk_bytes, None),
-                Some(record) if record.rows.start > start => {
-                    (record.rows.start, converter.chunk_bytes, None)
-                }
-                Some(record) if record.is_committed => {
-                    self.remainder.rows.start = record.rows.end;
-                    continue;
-                }
-                Some(record) => (record.rows.end, usize::MAX, Some(record)),
-            };
-            let batches = self
-                .convert_chunk(converter, end, max_bytes)
-                .map_err(|error| file.locate_error(error))?;
-            return Ok(Some(Chunk {
-                file,
-                rows: start..self.remainder.rows.start,
-                batches,
-                unconfirmed,
-            }));
-        }
-        Ok(None)
-    }
-
-    /// Blocks. Returns `rows` of the split, whether or not they are committed.
-    pub fn read_range(mut self, converter: &RowConverter, rows: Range<u64>) -> Result<Chunk> {
+        let Some(rows) = progress.find_uncommitted_rows(&file, self.remainder.rows.clone()) else {
+            return Ok(None);
+        };
         self.remainder.rows.start = rows.start;
-        let batches = self.convert_rows(converter, rows.end, usize::MAX)?;
-        Ok(Chunk { file: self.remainder.split.file, rows, batches, unconfirmed: None })
+        let batches = self
+            .convert_chunk(converter, rows.end, converter.chunk_bytes)
+            .map_err(|error| file.locate_error(error))?;
+        Ok(Some(Chunk { file, rows: rows.start..self.remainder.rows.start, batches }))
     }
 
     /// Consumes about `max_bytes` of rows, and the rest up to row `end` if those are few.

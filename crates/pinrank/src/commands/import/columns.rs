@@ -13,7 +13,7 @@ use pinrank_client::{find_batch_end, measure_rows};
 use tokio::runtime::Handle;
 
 use super::blobs::BlobLoader;
-use super::survey::CountedSplit;
+use super::profile::CountedSplit;
 use crate::commands::input::{ColumnHints, Format, InputFile, PartitionColumn, parse_cell};
 
 type Column = (FieldRef, ArrayRef);

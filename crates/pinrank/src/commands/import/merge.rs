@@ -13,15 +13,15 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::chunks::RowConverter;
+use super::profile::{CountedSplit, InputProfile};
 use super::schema::{check_equal_columns, list_file_schemas};
-use super::survey::{CountedSplit, Survey};
 use super::target::Target;
 use crate::commands::connection::CommonOptions;
 use crate::commands::input::{PartitionSource, TextOptions, open_splits};
 use crate::commands::output::print_result;
 use crate::commands::write::WriteConditions;
 
-const SURVEY_JOB_COUNT: usize = 8;
+const PROFILE_JOB_COUNT: usize = 8;
 
 #[derive(Args)]
 pub struct MergeCommand {
@@ -57,19 +57,24 @@ impl MergeCommand {
             Error::not_found(format!("table '{}' does not exist", self.table))
         );
         let inspection = target.create_inspection(&splits);
-        let survey =
-            Survey::run(splits, inspection, target.get_matrix_column(), SURVEY_JOB_COUNT).await?;
+        let profile = InputProfile::compute(
+            splits,
+            inspection,
+            target.get_matrix_column(),
+            PROFILE_JOB_COUNT,
+        )
+        .await?;
         // A key that a line lacks would be read as null, and would erase the row's value.
-        if let Some(omission) = survey.describe_omitted_key() {
+        if let Some(omission) = profile.describe_omitted_key() {
             anyhow::bail!("{omission}; every row of a merge must have the same columns");
         }
-        let assembler = target.create_assembler(&survey, None, 0)?;
-        let schema = target.choose_schema(&[], &survey, &assembler)?;
-        check_equal_columns(&block_in_place(|| list_file_schemas(&survey, &assembler))?, &schema)?;
+        let assembler = target.create_assembler(&profile, None, 0)?;
+        let schema = target.choose_schema(&[], &profile, &assembler)?;
+        check_equal_columns(&block_in_place(|| list_file_schemas(&profile, &assembler))?, &schema)?;
         let table_schema = schema.arrow_schema().clone();
         // Feeds are filed under their dates, as in feeds/year=2027/, which says nothing about their rows.
         let sources = [PartitionSource::Argument, PartitionSource::WorkingDirectory];
-        if let Some(partition) = survey.describe_partition(&sources, table_schema.fields()) {
+        if let Some(partition) = profile.describe_partition(&sources, table_schema.fields()) {
             anyhow::bail!(
                 "{partition}; to keep the column's values, copy the file out of that directory, and to \
                  set them, pass a directory above it"
@@ -83,7 +88,7 @@ impl MergeCommand {
             let has_columns = |source: &&CountedSplit| {
                 !source.split.file.get_fields(&converter.assembler.hints).is_empty()
             };
-            survey
+            profile
                 .splits
                 .iter()
                 .filter(has_columns)

@@ -2,50 +2,49 @@
 //!
 //! A first pass counts the rows, refuses repeated IDs and infers the types of text. Then each
 //! file is checked against the table's schema. The second pass
-//! cuts each split into chunks, and commits each chunk as one upsert that a progress file records.
+//! cuts each split into chunks, and commits each chunk as one upsert that the catalog records.
 
 mod blobs;
 mod chunks;
 mod columns;
 mod duplicates;
+mod identity;
 mod merge;
+mod profile;
 mod progress;
-mod request_records;
+mod repeats;
 mod schema;
-mod survey;
 mod takedowns;
 mod target;
 mod upload;
-mod verification;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use arrow::datatypes::Fields;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use parking_lot::Mutex;
 use pinrank_client::Table;
 use pinrank_core::api::Acknowledgment;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
 use self::chunks::RowConverter;
+use self::identity::ImportIdentity;
 pub use self::merge::MergeCommand;
-use self::progress::ProgressFile;
-use self::request_records::{check_committed_chunks, release_records};
+use self::profile::InputProfile;
+use self::progress::{ImportClient, Progress};
+use self::repeats::{ImportKind, RepeatOptions};
 use self::schema::{check_files, list_file_schemas};
-use self::survey::Survey;
 use self::takedowns::{read_takedowns, restore_takedowns};
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
-use self::verification::verify_chunk;
 use super::connection::CommonOptions;
 use super::input::{PartitionSource, TextOptions, open_splits};
-use super::output::{OutputClosed, create_progress_bar, print_message, print_result};
-use crate::process::create_state_directory;
+use super::output::{create_progress_bar, print_message, print_result};
 
 #[derive(Args)]
 pub struct ImportCommand {
@@ -54,7 +53,8 @@ pub struct ImportCommand {
     /// Files, or directories to search for them
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// The ID of the first row of the .npy files [default: 0, for an empty table]
+    /// Number the rows of .npy files from this ID on [default: 0, if the input has only .npy files
+    /// and the table is empty]
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     first_id: Option<i64>,
     /// A CSV file without a header. Each line lists files or directories, whose rows get the
@@ -76,15 +76,8 @@ pub struct ImportCommand {
     /// Write null for a key that only some rows of a JSON file have, even if that replaces a value
     #[arg(long)]
     omitted_as_null: bool,
-    /// Where committed chunks are recorded [default: in $XDG_STATE_HOME/pinrank/imports]
-    #[arg(long, value_name = "FILE")]
-    progress_file: Option<PathBuf>,
-    /// Write all rows again instead of resuming
-    #[arg(long)]
-    restart: bool,
-    /// Write the chunks that an earlier release left unconfirmed, even if they may have been committed
-    #[arg(long)]
-    repeat_unconfirmed: bool,
+    #[command(flatten)]
+    repeat_options: RepeatOptions,
     #[command(flatten)]
     text_options: TextOptions,
     #[command(flatten)]
@@ -110,119 +103,84 @@ impl ImportCommand {
         )
         .await?;
         let inspection = target.create_inspection(&splits);
-        let survey =
-            Survey::run(splits, inspection, target.get_matrix_column(), self.jobs.into()).await?;
-        survey.check_generated_ids(self.first_id.is_some())?;
+        let profile =
+            InputProfile::compute(splits, inspection, target.get_matrix_column(), self.jobs.into())
+                .await?;
+        profile.check_generated_ids(self.first_id.is_some(), target.get_id_column())?;
         if !self.allow_partial {
-            survey.check_exports()?;
+            profile.check_exports()?;
         }
-        let assembler = target.create_assembler(&survey, blob_loader, first_id)?;
-        let file_schemas = block_in_place(|| list_file_schemas(&survey, &assembler))?;
-        let schema = target.choose_schema(&file_schemas, &survey, &assembler)?;
+        let assembler = target.create_assembler(&profile, blob_loader, first_id)?;
+        let file_schemas = block_in_place(|| list_file_schemas(&profile, &assembler))?;
+        let schema = target.choose_schema(&file_schemas, &profile, &assembler)?;
         let chunk_bytes = self.chunk_size.as_u64() as usize;
         let mut converter = RowConverter { schema, assembler, chunk_bytes };
         block_in_place(|| check_files(&file_schemas, &converter, !target.has_table()))?;
-        let files = survey.list_files();
+        let files = profile.list_files();
         let takedowns = if self.omit_takedowns {
             Vec::new()
         } else {
             block_in_place(|| read_takedowns(&files))?
         };
-        let content_hashes = block_in_place(|| survey.hash_files())?;
         let (description, schema) = target.open_table(&converter.schema).await?;
         converter.schema = schema;
 
-        let progress_path = match &self.progress_file {
-            Some(path) => path.clone(),
-            None => {
-                create_state_directory("imports")?.join(format!("{}.jsonl", description.table_id))
-            }
-        };
         let mut value_options = self.blob_options.list_arguments()?;
         value_options.extend(self.text_options.list_value_arguments());
-        let progress = ProgressFile::open(
-            &progress_path,
-            description.table_id,
-            survey.compute_join_fingerprint(),
-            content_hashes,
-            value_options.join(" "),
-        )
-        .with_context(|| format!("progress file {}", progress_path.display()))?;
-        let is_resumed = files.iter().any(|file| progress.has_chunks(file));
-        if !self.restart {
-            progress.check_not_moved(&files)?;
-            if is_resumed {
-                check_committed_chunks(&client, &description, &progress, &files).await?;
-            }
+        let RepeatOptions { restart, request_id, .. } = &self.repeat_options;
+        let identity = block_in_place(|| {
+            ImportIdentity::compute(&profile, &converter, &value_options, request_id.as_deref())
+        })?;
+        let (table, table_id) = (self.table.clone(), description.table_id);
+        let import_client = ImportClient { client: client.clone(), table, table_id };
+        let earlier_import = import_client.describe_import(identity.import_id).await?;
+        let chunks = import_client.read_chunks().await?;
+        let kind = self.repeat_options.classify_import(&identity, &earlier_import, &chunks)?;
+        if kind == ImportKind::Finished {
+            let summary = self.create_summary(chunks.description.version, 0, identity.row_count);
+            return print_result(&summary, options.is_json);
         }
         let fields = converter.schema.arrow_schema().fields();
-        let replacement_error = self.describe_unsafe_replacement(&survey, fields);
+        let replacement_error = self.describe_unsafe_replacement(&profile, fields);
         if let Some(error) = &replacement_error {
-            // A resumed run looks up the IDs of each chunk instead. `--restart` asks to replace
-            // the import's rows, but not to erase the values of omitted keys.
-            let erases_values = self.describe_omitted_key(&survey).is_some();
-            ensure!(
-                description.row_count == 0 || is_resumed && !(self.restart && erases_values),
-                "{error}"
-            );
+            // A resumed run looks up the IDs of each chunk instead.
+            ensure!(description.row_count == 0 || kind == ImportKind::Resumed, "{error}");
         }
         let sources = [PartitionSource::Argument, PartitionSource::WorkingDirectory];
-        if let Some(partition) = survey.describe_partition(&sources, fields) {
+        if let Some(partition) = profile.describe_partition(&sources, fields) {
             print_message(partition);
         }
         let table = Table::new(client.clone(), &self.table);
         let restored_bar_count = restore_takedowns(&client, &table, takedowns).await?;
-        if self.restart {
-            progress.restart_files(&files)?;
-            // A resume of this run finds the rows of the earlier run, whose records are gone.
-            if replacement_error.is_some() && description.row_count > 0 {
-                progress.allow_replacement(&files)?;
-            }
+        let progress =
+            Progress::begin(import_client, identity, earlier_import.state, chunks, *restart)
+                .await?;
+        if *restart {
+            self.repeat_options.remove_progress_file(table_id)?;
         }
-        let rolled_back_count = progress.remove_rolled_back(&files, &description)?;
-        if rolled_back_count > 0 {
+        let skipped_row_count = progress.count_skipped_rows();
+        if skipped_row_count > 0 {
             print_message(format_args!(
-                "A restore undid {rolled_back_count} imported rows, which are written again."
+                "Resuming an unfinished import, which has committed {skipped_row_count} of these rows."
             ));
         }
-        let skipped_row_count = progress.count_committed_rows(&files)?;
-        if let Some(chunk) = progress.find_unverified_chunk(&files) {
-            verify_chunk(&client, &description, &survey, &converter, chunk).await?;
-        }
-        let row_count = survey.count_rows() - skipped_row_count;
+        let row_count = profile.count_rows() - skipped_row_count;
 
         let uploader = Arc::new(Uploader {
             client,
-            description: description.clone(),
+            description,
             converter,
             progress,
             progress_bar: create_progress_bar("Importing rows", row_count),
-            repeat_unconfirmed: self.repeat_unconfirmed,
-            replacement_error: replacement_error.filter(|_| is_resumed && !self.restart),
+            replacement_error: replacement_error.filter(|_| kind == ImportKind::Resumed),
             first_error: Mutex::default(),
             barred_rows: Mutex::default(),
             stale_row_count: Mutex::default(),
         });
-        uploader.upload_splits(survey.splits, self.jobs.into()).await?;
-        let latest = table.describe().await?;
-        ensure!(
-            latest.table_id == description.table_id,
-            "table '{}' was dropped during the import",
-            self.table
-        );
-        check_committed_chunks(&uploader.client, &latest, &uploader.progress, &files).await?;
-        let rolled_back_count = uploader.progress.remove_rolled_back(&files, &latest)?;
-        ensure!(
-            rolled_back_count == 0,
-            "a restore during the import undid {rolled_back_count} rows; repeat the command to write them again"
-        );
+        uploader.upload_splits(profile.splits, self.jobs.into()).await?;
+        let version = uploader.progress.finish().await?;
         let (barred_count, barred_ids) = uploader.summarize_barred_rows();
-        let mut summary = json!({
-            "table": self.table,
-            "version": latest.version,
-            "row_count": row_count - barred_count,
-            "skipped_row_count": skipped_row_count,
-        });
+        let mut summary = self.create_summary(version, row_count - barred_count, skipped_row_count);
         if restored_bar_count > 0 {
             summary["restored_bar_count"] = restored_bar_count.into();
         }
@@ -231,32 +189,38 @@ impl ImportCommand {
             (summary["barred_count"], summary["barred_ids"]) =
                 (barred_count.into(), barred["barred_ids"].take());
         }
-        // A command that fails is repeated, so its chunks must stay recorded.
-        match print_result(&summary, options.is_json) {
-            Err(error) if !error.is::<OutputClosed>() => Err(error),
-            _ => {
-                release_records(&uploader.client, &self.table, &uploader.progress, &files).await;
-                uploader.progress.remove_files(&files)
-            }
-        }
+        print_result(&summary, options.is_json)
+    }
+
+    fn create_summary(&self, version: u64, row_count: u64, skipped_row_count: u64) -> Value {
+        json!({
+            "table": self.table,
+            "version": version,
+            "row_count": row_count,
+            "skipped_row_count": skipped_row_count,
+        })
     }
 
     /// Returns why the input may only add rows, if it has values that its author did not give.
-    fn describe_unsafe_replacement(&self, survey: &Survey, fields: &Fields) -> Option<String> {
-        let default_ids = (self.first_id.is_none() && survey.has_generated_ids).then(|| format!(
+    fn describe_unsafe_replacement(
+        &self,
+        profile: &InputProfile,
+        fields: &Fields,
+    ) -> Option<String> {
+        let default_ids = (self.first_id.is_none() && profile.has_generated_ids).then(|| format!(
             "a .npy file has no IDs, and table '{}' has rows that it could replace; pass --first-id",
             self.table
         ));
-        let partition = survey.describe_partition(&[PartitionSource::WorkingDirectory], fields);
+        let partition = profile.describe_partition(&[PartitionSource::WorkingDirectory], fields);
         let partition = partition.map(|partition| format!(
             "{partition}, but no argument names that directory; to keep the column's values, copy \
              the file out of it, and to set them, pass an absolute path"
         ));
-        self.describe_omitted_key(survey).or(default_ids).or(partition)
+        self.describe_omitted_key(profile).or(default_ids).or(partition)
     }
 
-    fn describe_omitted_key(&self, survey: &Survey) -> Option<String> {
-        let omission = survey.describe_omitted_key().filter(|_| !self.omitted_as_null)?;
+    fn describe_omitted_key(&self, profile: &InputProfile) -> Option<String> {
+        let omission = profile.describe_omitted_key().filter(|_| !self.omitted_as_null)?;
         Some(format!(
             "{omission}, and a null would erase its value in a row that table '{}' has; put rows \
              with different keys in different files, or pass --omitted-as-null",

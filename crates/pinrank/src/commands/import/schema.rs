@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use super::chunks::RowConverter;
 use super::columns::{RowAssembler, is_pandas_index};
-use super::survey::{CountedSplit, Survey};
+use super::profile::{CountedSplit, InputProfile};
 use crate::commands::input::{BATCH_BYTES, Format, get_list_item, map_leaf_types, merge_fields};
 use crate::commands::output::print_message;
 
@@ -24,7 +24,7 @@ pub(super) struct FileSchema<'a> {
 
 /// Blocks.
 pub(super) fn list_file_schemas<'a>(
-    survey: &'a Survey,
+    profile: &'a InputProfile,
     assembler: &RowAssembler,
 ) -> Result<Vec<FileSchema<'a>>> {
     let read_schema = |splits: &'a [CountedSplit]| {
@@ -37,16 +37,16 @@ pub(super) fn list_file_schemas<'a>(
     };
     // A file without rows, such as an empty shard, matters only if no file has any.
     let has_rows = |splits: &&[CountedSplit]| splits.iter().any(|counted| !counted.rows.is_empty());
-    let is_empty = survey.count_rows() == 0;
-    survey.group_splits().filter(|splits| is_empty || has_rows(splits)).map(read_schema).collect()
+    let is_empty = profile.count_rows() == 0;
+    profile.group_splits().filter(|splits| is_empty || has_rows(splits)).map(read_schema).collect()
 }
 
 impl FileSchema<'_> {
     /// Producers choose an arbitrary type for a column without values.
-    fn has_values(&self, name: &str, survey: &Survey) -> Result<bool> {
+    fn has_values(&self, name: &str, profile: &InputProfile) -> Result<bool> {
         let file = &self.splits[0].split.file;
         if file.fields.find(name).is_none() || file.format == Format::Csv {
-            return Ok(survey
+            return Ok(profile
                 .text_columns
                 .list_members()
                 .all(|(member, values)| member != name || values.has_values()));
@@ -179,7 +179,7 @@ pub(super) fn check_equal_columns(files: &[FileSchema], schema: &TableSchema) ->
 /// Blocks. Returns the columns of a new table, with the types of `declared_fields` where it has them.
 pub(super) fn merge_file_schemas(
     files: &[FileSchema],
-    survey: &Survey,
+    profile: &InputProfile,
     declared_fields: &[Field],
     assembler: &RowAssembler,
 ) -> Result<Fields> {
@@ -199,7 +199,7 @@ pub(super) fn merge_file_schemas(
             .collect_vec();
         let field = merge_column(&sources).or_else(|_| {
             let has_values: Vec<_> =
-                sources.iter().map(|(file, _)| file.has_values(name, survey)).try_collect()?;
+                sources.iter().map(|(file, _)| file.has_values(name, profile)).try_collect()?;
             let (first_source, mut has_values) = (sources[0], has_values.into_iter());
             sources.retain(|_| has_values.next() == Some(true));
             sources.extend(sources.is_empty().then_some(first_source));

@@ -15,8 +15,8 @@ use tokio::task::block_in_place;
 
 use super::blobs::{BlobLoader, BlobOptions};
 use super::columns::RowAssembler;
+use super::profile::{InputProfile, TextFile};
 use super::schema::{FileSchema, find_vector_column, merge_file_schemas};
-use super::survey::{Survey, TextFile};
 use crate::commands::export::TableDefinition;
 use crate::commands::input::{
     ColumnHints, Format, InputFile, Inspection, Split, remove_descriptor_marks,
@@ -133,6 +133,13 @@ impl Target {
         blob_options: &BlobOptions,
         splits: &mut [Split],
     ) -> Result<Self> {
+        if let Some(name) = options.columns.iter().map(Field::name).duplicates().next() {
+            bail!("--column names column '{name}' twice");
+        }
+        let blob_columns = blob_options.references.iter().map(|reference| &reference.blob_column);
+        if let Some(name) = blob_columns.duplicates().next() {
+            bail!("--blob-from names blob column '{name}' twice");
+        }
         let (table, mut options) = (Table::new(client.clone(), name), options.clone());
         options
             .blob_columns
@@ -179,7 +186,7 @@ impl Target {
         self.options.vector_column.as_deref().unwrap_or(DEFAULT_VECTOR_COLUMN)
     }
 
-    fn get_id_column(&self) -> &str {
+    pub fn get_id_column(&self) -> &str {
         self.options.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN)
     }
 
@@ -215,12 +222,12 @@ impl Target {
 
     pub fn create_assembler(
         &self,
-        survey: &Survey,
+        profile: &InputProfile,
         blob_loader: Option<BlobLoader>,
         first_id: i64,
     ) -> Result<RowAssembler> {
         let declared_fields = self.list_declared_fields();
-        let text_fields = survey.text_columns.list_members().map(|(name, values)| {
+        let text_fields = profile.text_columns.list_members().map(|(name, values)| {
             if let Some(field) = declared_fields.iter().find(|field| field.name() == name) {
                 return Ok(field.clone());
             }
@@ -233,15 +240,15 @@ impl Target {
             Ok(Field::new(name, data_type, true))
         });
         let text_fields: Fields = text_fields.collect::<Result<_>>()?;
-        let vector_column = self.choose_vector_column(survey, &text_fields)?;
+        let vector_column = self.choose_vector_column(profile, &text_fields)?;
         let type_vector = |field: &FieldRef| match field.name() {
             name if *name == vector_column => create_text_vector_field(name).into(),
             _ => field.clone(),
         };
         let text_fields: Fields = text_fields.iter().map(type_vector).collect();
         let table_fields = self.existing.as_ref().map(|(_, schema)| schema.arrow_schema().fields());
-        survey.check_unambiguous(&text_fields, table_fields.unwrap_or(&text_fields))?;
-        let json_files = survey.text_files.iter().filter(|text| text.file.format != Format::Csv);
+        profile.check_unambiguous(&text_fields, table_fields.unwrap_or(&text_fields))?;
+        let json_files = profile.text_files.iter().filter(|text| text.file.format != Format::Csv);
         let json_fields = json_files
             .map(|TextFile { file, columns, .. }| {
                 let find_field = |(name, _)| Some(text_fields.find(name)?.1.clone());
@@ -257,19 +264,19 @@ impl Target {
             },
             blob_columns: self.options.blob_columns.clone(),
             blob_loader,
-            matrix_splits: survey.matrix_splits.clone(),
-            first_id: survey.has_generated_ids.then_some(first_id),
+            matrix_splits: profile.matrix_splits.clone(),
+            first_id: profile.has_generated_ids.then_some(first_id),
         })
     }
 
-    fn choose_vector_column(&self, survey: &Survey, text_fields: &Fields) -> Result<String> {
-        let files = survey.list_files();
+    fn choose_vector_column(&self, profile: &InputProfile, text_fields: &Fields) -> Result<String> {
+        let files = profile.list_files();
         if self.options.vector_column.is_some() || files.iter().any(|file| file.is_matrix()) {
             return Ok(self.get_matrix_column().to_owned());
         }
         let fields =
             files.iter().flat_map(|file| &file.fields).chain(text_fields).map(AsRef::as_ref);
-        match (find_vector_column(fields)?, survey.matrix_splits.is_empty()) {
+        match (find_vector_column(fields)?, profile.matrix_splits.is_empty()) {
             (Some(name), true) => Ok(name),
             (None, false) => Ok(DEFAULT_VECTOR_COLUMN.to_owned()),
             (Some(name), false) => bail!(
@@ -278,7 +285,7 @@ impl Target {
             (None, true) => {
                 let path = files.first().context("there is no input")?.path.display();
                 ensure!(
-                    survey.count_rows() > 0,
+                    profile.count_rows() > 0,
                     "{path}: the file has no rows from which to create the table"
                 );
                 bail!(
@@ -292,15 +299,16 @@ impl Target {
     pub fn choose_schema(
         &self,
         files: &[FileSchema],
-        survey: &Survey,
+        profile: &InputProfile,
         assembler: &RowAssembler,
     ) -> Result<TableSchema> {
         if let Some((_, schema)) = &self.existing {
             return Ok(schema.clone());
         }
         let ColumnHints { id_column, vector_column, .. } = &assembler.hints;
-        let fields =
-            block_in_place(|| merge_file_schemas(files, survey, &self.options.columns, assembler))?;
+        let fields = block_in_place(|| {
+            merge_file_schemas(files, profile, &self.options.columns, assembler)
+        })?;
         let first_file = files.first().context("there is no input")?;
         let create_schema = || {
             let (_, batch) = first_file.read_first_batch(assembler)?;

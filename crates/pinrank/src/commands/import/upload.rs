@@ -4,21 +4,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pinrank_client::{Client, Table, WriteData};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::MAX_LISTED_IDS;
-use pinrank_core::api::{TableDescription, WriteCommand, WriteRows};
+use pinrank_core::api::{TableDescription, WriteChunk, WriteCommand};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::chunks::{Chunk, ChunkReader, RowConverter};
-use super::progress::ProgressFile;
-use super::survey::CountedSplit;
+use super::profile::CountedSplit;
+use super::progress::{Progress, explain_earlier_node};
 use crate::commands::output::print_message;
 use crate::process::listen_for_stop_signal;
 
@@ -31,9 +31,8 @@ pub(super) struct Uploader {
     /// The table at the start of this run.
     pub description: TableDescription,
     pub converter: RowConverter,
-    pub progress: ProgressFile,
+    pub progress: Progress,
     pub progress_bar: ProgressBar,
-    pub repeat_unconfirmed: bool,
     /// If set, a chunk that would replace a row fails with this message.
     pub replacement_error: Option<String>,
     /// Once this is set, no more chunks are read.
@@ -45,7 +44,7 @@ pub(super) struct Uploader {
 }
 
 impl Uploader {
-    /// After an error or a signal, the chunks in flight still finish, so that none is unconfirmed.
+    /// After an error or a signal, the chunks in flight still finish, so that their work is kept.
     pub async fn upload_splits(
         self: &Arc<Self>,
         splits: Vec<CountedSplit>,
@@ -122,11 +121,11 @@ impl Uploader {
     }
 
     /// One changed object must not block the restore of the other rows, so an export's chunk that
-    /// is refused for one is bisected. The refused rows stay uncommitted in the progress file.
+    /// is refused for one is bisected. The refused rows stay uncommitted.
     async fn upload_chunk(&self, chunk: Chunk) -> Result<()> {
         let mut chunks = vec![chunk];
-        while let Some(mut chunk) = chunks.pop() {
-            match self.commit_chunk(&mut chunk).await {
+        while let Some(chunk) = chunks.pop() {
+            match self.commit_chunk(&chunk).await {
                 Err(error) if chunk.file.export.is_some() && is_stale_reference(&error) => {
                     let Range { start, end } = chunk.rows;
                     let middle = start.midpoint(end);
@@ -154,90 +153,25 @@ impl Uploader {
             .suspend(|| print_message(format_args!("ID {id} is not restored: {error:#}")));
     }
 
-    async fn commit_chunk(&self, chunk: &mut Chunk) -> Result<()> {
-        let version = self.write_chunk(chunk).await?;
-        // A repeat is acknowledged with the earlier run's commit, even if a restore has undone it.
-        if version <= self.description.version && self.description.is_rolled_back(version) {
-            chunk.unconfirmed = None;
-            self.write_chunk(chunk).await?;
+    async fn commit_chunk(&self, chunk: &Chunk) -> Result<()> {
+        let Chunk { file, rows, .. } = chunk;
+        if let Some(error) = &self.replacement_error {
+            let table = Table::new(self.client.clone(), &self.description.table);
+            ensure!(!chunk.overlaps_table(&table, &self.description.id_column).await?, "{error}");
         }
-        self.progress_bar.inc(chunk.rows.end - chunk.rows.start);
+        self.send_chunk(chunk).await.map_err(explain_earlier_node).with_context(|| {
+            format!("{}: rows {} to {}", file.path.display(), rows.start, rows.end - 1)
+        })?;
+        self.progress_bar.inc(rows.end - rows.start);
         Ok(())
     }
 
-    /// Returns the version that committed the chunk.
-    async fn write_chunk(&self, chunk: &Chunk) -> Result<u64> {
-        let Chunk { file, rows, unconfirmed, .. } = chunk;
-        let location = format!("{}: rows {} to {}", file.path.display(), rows.start, rows.end - 1);
-        let request_id = match unconfirmed {
-            Some(record) if record.is_expired() && !self.repeat_unconfirmed => bail!(
-                "{location} may have been committed, too long ago for the cluster to recognize a repeat; \
-                 --repeat-unconfirmed writes them again, which undoes any later delete or update of them"
-            ),
-            Some(record) => {
-                self.check_replacement(chunk).await?;
-                record.request_id.clone()
-            }
-            None => {
-                self.check_replacement(chunk).await?;
-                block_in_place(|| self.progress.start_chunk(file, rows.clone()))?
-            }
-        };
-        let outcome = self.send_chunk(chunk, request_id).await;
-        // `INVALID_ARGUMENT` is final: no attempt with this request ID has committed, and none can.
-        // Other refusals say nothing about the attempt of an earlier run.
-        if outcome.as_ref().err().is_none_or(|error| {
-            error.code == ErrorCode::InvalidArgument
-                || is_refusal(error.code) && unconfirmed.is_none()
-        }) {
-            block_in_place(|| {
-                self.progress.finish_chunk(file, rows.start, outcome.as_ref().ok().copied())
-            })?;
-        }
-        outcome.map_err(|error| match error.code {
-            ErrorCode::AlreadyExists => anyhow!("an earlier run committed them with other contents, such as a referenced file that has changed; --restart writes all rows again"),
-            _ => error.into(),
-        }).context(location)
-    }
-
-    async fn check_replacement(&self, chunk: &Chunk) -> Result<()> {
-        let Some(error) = &self.replacement_error else { return Ok(()) };
-        // Only `--repeat-unconfirmed` sends an expired chunk, and it asks to replace the rows.
-        let is_expired = chunk.unconfirmed.as_ref().is_some_and(|record| record.is_expired());
-        let table = Table::new(self.client.clone(), &self.description.table);
-        if is_expired
-            || self.progress.is_replacement_allowed(&chunk.file)
-            || !chunk.overlaps_table(&table, &self.description.id_column, None).await?
-        {
-            return Ok(());
-        }
-        if let Some(record) = &chunk.unconfirmed {
-            // An empty write with the chunk's request ID is refused if the chunk has committed, and
-            // its repeat then changes nothing. If it succeeds, the chunk can never commit.
-            let command = self.create_command(record.request_id.clone());
-            let data = WriteData::from_batches(chunk.batches[0].schema(), Vec::new());
-            match self.client.write_rows(command, data).await {
-                Err(error) if error.code == ErrorCode::AlreadyExists => return Ok(()),
-                // A record of release 0.1.0 answers any repeat with the chunk's acknowledgment.
-                Ok(repeat) if repeat.row_count + repeat.barred_count > 0 => return Ok(()),
-                outcome => outcome?,
-            };
-            block_in_place(|| self.progress.finish_chunk(&chunk.file, chunk.rows.start, None))?;
-        }
-        bail!("{error}")
-    }
-
-    fn create_command(&self, request_id: String) -> WriteCommand {
-        WriteCommand::Upsert(WriteRows {
+    async fn send_chunk(&self, chunk: &Chunk) -> pinrank_core::Result<()> {
+        let command = WriteCommand::Import(WriteChunk {
             table: self.description.table.clone(),
-            request_id: Some(request_id),
-            base_version: None,
-            table_id: Some(self.description.table_id),
-        })
-    }
-
-    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
-        let command = self.create_command(request_id);
+            table_id: self.description.table_id,
+            chunk: self.progress.create_chunk(&chunk.file, chunk.rows.clone()),
+        });
         let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
         loop {
             let data = WriteData::from_batches(chunk.batches[0].schema(), chunk.batches.clone());
@@ -251,20 +185,11 @@ impl Uploader {
                     ids.extend(
                         acknowledgment.barred_ids.into_iter().take(MAX_LISTED_IDS - ids.len()),
                     );
-                    return Ok(acknowledgment.version);
+                    return Ok(());
                 }
             }
         }
     }
-}
-
-/// Returns whether a write that failed with `code` certainly committed nothing.
-fn is_refusal(code: ErrorCode) -> bool {
-    use ErrorCode::*;
-    matches!(
-        code,
-        InvalidArgument | NotFound | Conflict | Overloaded | Unauthenticated | PermissionDenied
-    )
 }
 
 /// Returns whether a write was refused for the object that one of its references names.

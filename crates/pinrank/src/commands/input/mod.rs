@@ -360,7 +360,7 @@ impl Split {
             Format::Npy { .. } => summary.row_count = range.end - range.start,
             Format::Parquet | Format::IpcFile | Format::IpcStream => {
                 let id_index = match &self.file.range_index {
-                    // The survey refuses such a file unless it is empty.
+                    // `InputProfile` refuses such a file unless it is empty.
                     Some(name) if *name == inspection.id_column => None,
                     _ => inspection.find_id_column(&self.file.fields)?,
                 };

@@ -1,15 +1,12 @@
-//! The first pass over the input, before anything is written.
+//! Profiles the input before anything is written: its row counts, repeated IDs and types of text.
 
-use std::collections::HashMap;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use rayon::prelude::*;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
@@ -36,7 +33,7 @@ pub(super) struct TextFile {
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct InputProfile {
     pub splits: Vec<CountedSplit>,
     /// The columns of all JSON files, CSV files and partitions together.
     pub text_columns: ValueStatistics,
@@ -47,10 +44,10 @@ pub(super) struct Survey {
     pub has_generated_ids: bool,
 }
 
-impl Survey {
+impl InputProfile {
     /// Refuses a repeated ID, because the order of commits would decide which row is kept.
     /// `matrix_column` is the name of the column that .npy files hold.
-    pub async fn run(
+    pub async fn compute(
         splits: Vec<Split>,
         inspection: Inspection,
         matrix_column: &str,
@@ -65,12 +62,12 @@ impl Survey {
             async move { spawn_blocking(move || split.inspect_rows(&inspection, add_ids)).await? }
         });
         let mut summaries = stream::iter(tasks).buffered(job_count).zip(stream::iter(splits));
-        let (mut survey, mut row_counts) = (Self::default(), [0, 0]);
+        let (mut profile, mut row_counts) = (Self::default(), [0, 0]);
         while let Some((summary, split)) = summaries.next().await {
             let locate_error = |error| split.file.locate_error(error);
             let summary = summary.map_err(locate_error)?;
-            survey.add_columns(&split.file, &summary, &inspection).map_err(locate_error)?;
-            let previous = survey
+            profile.add_columns(&split.file, &summary, &inspection).map_err(locate_error)?;
+            let previous = profile
                 .splits
                 .last()
                 .filter(|previous| Arc::ptr_eq(&previous.split.file, &split.file));
@@ -79,21 +76,21 @@ impl Survey {
             let (rows, preceding_row_count) =
                 (start..start + summary.row_count, *row_count - start);
             *row_count += summary.row_count;
-            survey.splits.push(CountedSplit { split, rows, preceding_row_count });
+            profile.splits.push(CountedSplit { split, rows, preceding_row_count });
             progress_bar.inc(1);
         }
-        survey.check_range_indexes(&inspection)?;
-        let has_matrices = survey.splits.iter().any(|counted| counted.split.file.is_matrix());
-        let is_joined = has_matrices && row_counts[0] > 0 && !survey.has_column(matrix_column);
-        survey.has_generated_ids =
-            has_matrices && !(is_joined && survey.has_column(&inspection.id_column));
-        block_in_place(|| survey.check_ids(&finder, !is_joined))?;
+        profile.check_range_indexes(&inspection)?;
+        let has_matrices = profile.splits.iter().any(|counted| counted.split.file.is_matrix());
+        let is_joined = has_matrices && row_counts[0] > 0 && !profile.has_column(matrix_column);
+        profile.has_generated_ids =
+            has_matrices && !(is_joined && profile.has_column(&inspection.id_column));
+        block_in_place(|| profile.check_ids(&finder, !is_joined))?;
         if is_joined {
-            survey.matrix_splits =
-                survey.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
-            survey.join_matrices(matrix_column)?;
+            profile.matrix_splits =
+                profile.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
+            profile.join_matrices(matrix_column)?;
         }
-        Ok(survey)
+        Ok(profile)
     }
 
     fn add_columns(
@@ -190,10 +187,28 @@ impl Survey {
         Ok(())
     }
 
-    /// Fails if a missing file could shift the generated IDs of the later ones.
-    pub fn check_generated_ids(&self, has_first_id: bool) -> Result<()> {
+    /// Fails unless IDs are generated only for `--first-id` or for an input of only .npy files, and no
+    /// missing file could shift them.
+    pub fn check_generated_ids(&self, has_first_id: bool, id_column: &str) -> Result<()> {
         if !self.has_generated_ids {
+            ensure!(
+                !has_first_id,
+                "--first-id has no effect, because the IDs come from column '{id_column}'; omit it"
+            );
             return Ok(());
+        }
+        let other_split = self.splits.iter().find(|counted| !counted.split.file.is_matrix());
+        if let Some(other) = other_split.filter(|_| !has_first_id) {
+            let path = other.split.file.path.display();
+            ensure!(
+                self.matrix_splits.is_empty(),
+                "{path} has no ID column '{id_column}'; name its column of integer IDs with \
+                 --id-column, or pass --first-id 0 to number the rows"
+            );
+            bail!(
+                "{path} has its own vectors, so the rows of the .npy files have no IDs; pass \
+                 --first-id to number them"
+            );
         }
         let mut shards = list_shards(&self.splits);
         shards.retain(|shard| shard.is_matrix || !self.matrix_splits.is_empty());
@@ -244,44 +259,9 @@ impl Survey {
         self.splits.iter().map(|counted| counted.split.file.clone()).dedup_by(Arc::ptr_eq).collect()
     }
 
-    pub fn find_split(&self, file: &Arc<InputFile>, row: u64) -> Result<&CountedSplit> {
-        let mut splits =
-            self.splits.iter().filter(|counted| Arc::ptr_eq(&counted.split.file, file));
-        splits
-            .find(|counted| counted.rows.contains(&row))
-            .with_context(|| format!("{} has no row {row}", file.path.display()))
-    }
-
     /// Returns the splits of each file.
     pub fn group_splits(&self) -> impl Iterator<Item = &[CountedSplit]> {
         group_by_file(&self.splits)
-    }
-
-    /// Returns a fingerprint of all files if a row's vector depends on them, or else an empty string.
-    pub fn compute_join_fingerprint(&self) -> String {
-        if self.matrix_splits.is_empty() {
-            return String::new();
-        }
-        let files =
-            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
-        let text = files.map(|file| format!("{:?} {}", file.path, file.fingerprint)).join("\n");
-        format!("/{}", blake3::hash(text.as_bytes()))
-    }
-
-    /// Blocks. Returns a hash of the contents on which the rows of each file depend, by path.
-    pub fn hash_files(&self) -> Result<HashMap<PathBuf, String>> {
-        let files =
-            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
-        let files = files.dedup_by(|first, second| Arc::ptr_eq(first, second)).collect_vec();
-        let hashes = files.par_iter().map(|file| {
-            Ok(file.hash_contents().map_err(|error| file.locate_error(error))?.to_string())
-        });
-        let mut hashes: Vec<_> = hashes.collect::<Result<_>>()?;
-        if !self.matrix_splits.is_empty() {
-            let shared_hash = blake3::hash(hashes.concat().as_bytes());
-            hashes.iter_mut().for_each(|hash| *hash = format!("{hash}/{shared_hash}"));
-        }
-        Ok(files.iter().map(|file| file.path.clone()).zip(hashes).collect())
     }
 
     /// Fails unless the input has all rows of each export that it has a file of.
@@ -301,11 +281,11 @@ impl Survey {
     }
 }
 
-fn group_by_file(splits: &[CountedSplit]) -> impl Iterator<Item = &[CountedSplit]> {
+pub(super) fn group_by_file(splits: &[CountedSplit]) -> impl Iterator<Item = &[CountedSplit]> {
     splits.chunk_by(|first, second| Arc::ptr_eq(&first.split.file, &second.split.file))
 }
 
-fn sum_row_counts(splits: &[CountedSplit]) -> u64 {
+pub(super) fn sum_row_counts(splits: &[CountedSplit]) -> u64 {
     splits.iter().map(|split| split.rows.end - split.rows.start).sum()
 }
 

@@ -1,0 +1,76 @@
+//! The progress of imports. See journal/import-progress.md.
+//!
+//! The transaction that commits a chunk also records its rows (`chunks`), and requires that its run
+//! is the import's latest (`runs`). So a new run reads exactly which rows are committed, and no
+//! delayed chunk of an earlier run can commit afterwards. The records are restored with the rows.
+//!
+//! This needs no format level: a node of release 0.2.0 lists none of these keys, and refuses a chunk
+//! instead of committing it without its record.
+
+mod chunks;
+mod runs;
+
+use pinrank_catalog::{Catalog, Compare, Operation, Transaction, encode_record};
+use pinrank_core::api::{ImportHash, ImportRun, ImportRunId};
+use pinrank_core::{Error, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::TableKeys;
+
+/// The keys of one table's imports. They are deleted with the table.
+#[derive(Clone, Copy)]
+struct ImportKeys(TableId);
+
+impl ImportKeys {
+    fn format_prefix(self, name: &str) -> String {
+        format!("{}import-progress/{name}/", TableKeys(self.0).table_prefix())
+    }
+
+    /// The key exists while the import is unfinished.
+    fn format_run_key(self, import_id: ImportHash) -> String {
+        format!("{}{import_id}", self.format_prefix("runs"))
+    }
+
+    fn format_completions_key(self, import_id: ImportHash) -> String {
+        format!("{}{import_id}", self.format_prefix("completions"))
+    }
+
+    fn format_chunks_prefix(self, import_id: ImportHash) -> String {
+        format!("{}{import_id}/", self.format_prefix("chunks"))
+    }
+
+    /// Returns the condition that `run` is the latest of its import.
+    fn compare_run(self, run: ImportRun) -> Compare {
+        Compare::value(self.format_run_key(run.import_id), RunRecord::encode(run.run_id))
+    }
+
+    /// Fails unless `run` is the latest of its import.
+    async fn check_run(self, catalog: &Catalog, run: ImportRun) -> Result<()> {
+        let result = catalog.transact(Transaction::new([self.compare_run(run)], [])).await?;
+        result.succeeded.then_some(()).ok_or_else(create_superseded_error)
+    }
+
+    /// Returns the operation that makes `run` the latest of its import.
+    fn put_run(self, run: ImportRun) -> Operation {
+        Operation::put(self.format_run_key(run.import_id), RunRecord::encode(run.run_id))
+    }
+}
+
+/// Transactions compare the encoded bytes, so a release that changes them needs another key.
+#[derive(Serialize, Deserialize)]
+struct RunRecord {
+    run_id: ImportRunId,
+}
+
+impl RunRecord {
+    fn encode(run_id: ImportRunId) -> impl Into<bytes::Bytes> {
+        encode_record(&Self { run_id })
+    }
+}
+
+fn create_superseded_error() -> Error {
+    Error::conflict(
+        "another run of this import has begun or finished since this one began, or the cluster was \
+         restored; repeat the command unless the other run is still active",
+    )
+}
