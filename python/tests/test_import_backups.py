@@ -105,11 +105,51 @@ def test_takedowns_are_outside_the_footer(importer):
     footer = pq.read_metadata(path)
     assert footer.serialized_size < 10_000
     byte_range = json.loads(footer.metadata[b"pinrank.takedowns_range"])
-    exported = json.loads(path.read_bytes()[byte_range["start"] : byte_range["end"]])
+    embedded_file = path.read_bytes()[byte_range["start"] : byte_range["end"]]
+    exported = pq.read_table(pa.BufferReader(embedded_file)).to_pylist()
     importer.client.drop_table(name)
     assert importer.import_rows().num_rows == pq.read_table(path).num_rows == 0
     for takedowns in [exported, importer.client.open_table(name).list_takedowns()["takedowns"]]:
         assert {takedown["reason"] for takedown in takedowns} == reasons
+
+
+def test_takedowns_are_written_once_and_required(importer):
+    name, directory = importer.table_name, importer.directory / "backup"
+    table = importer.client.create_table(name, create_rows(range(3000)), vector_column="embedding")
+    importer.run_command("export", name, "before")
+    table.take_down(range(-50_000, 0), reason="rights expired")
+    importer.run_command("export", name, "backup")
+    importer.client.drop_table(name)
+    part_paths, path = sorted(directory.glob("*.parquet")), directory / "_takedowns"
+    assert len(part_paths) == 3
+    for part_path in part_paths:
+        earlier_path = importer.directory / "before" / part_path.name
+        assert part_path.stat().st_size < earlier_path.stat().st_size + 100
+    assert pq.read_table(directory).num_rows == 3000
+    assert pq.read_table(path)["id"].to_pylist() == list(range(-50_000, 0))
+
+    contents = path.read_bytes()
+    for damaged in [contents[:-1], contents[:999] + bytes([contents[999] ^ 1]) + contents[1000:]]:
+        path.write_bytes(damaged)
+        importer.assert_refused("does not match the checksum", "backup")
+    path.unlink()
+    importer.assert_refused("cannot read the takedowns", "backup")
+    path.write_bytes(contents)
+    for index, arguments in enumerate([[path, *part_paths], [part_paths[1], "--allow-partial"]]):
+        importer.run_command("import", f"{name}-{index}", *arguments)
+        assert importer.client.open_table(f"{name}-{index}").list_takedowns()["id_count"] == 50_000
+
+
+def test_rewritten_export_that_lost_its_takedowns_is_refused(importer):
+    name = importer.table_name
+    table = importer.client.create_table(name, create_rows([1, 2]), vector_column="embedding")
+    table.take_down([2])
+    importer.run_command("export", name, "backup.parquet")
+    importer.client.drop_table(name)
+    rows = pq.ParquetFile(importer.directory / "backup.parquet").read()
+    path = importer.write_parquet("edited.parquet", rows)
+    importer.assert_refused("another program has rewritten", path)
+    assert importer.import_rows(path, "--omit-takedowns").num_rows == 1
 
 
 def test_files_that_are_derived_from_an_export_keep_their_partitions(importer):

@@ -12,6 +12,12 @@ pub(crate) const HEAD_PREFIX: &str = "heads/";
 /// Followed by a table's ID; holds whether the table is dropped. Commits do not write it.
 pub(crate) const REGISTRY_PREFIX: &str = "table-ids/";
 
+/// Followed by a dropped table's ID; holds its bars.
+pub(crate) const DROPPED_TABLE_PREFIX: &str = "dropped-tables/";
+
+/// Followed by a table's ID; holds its `Lineage`. It lasts as long as the table or its bars.
+pub(crate) const LINEAGE_PREFIX: &str = "lineages/";
+
 /// Followed by a lease's ID.
 pub(crate) const LEASE_PREFIX: &str = "leases/";
 
@@ -54,6 +60,14 @@ pub(crate) struct TableKeys(pub TableId);
 impl TableKeys {
     pub fn registry_key(self) -> String {
         format!("{REGISTRY_PREFIX}{}", self.0)
+    }
+
+    pub fn dropped_key(self) -> String {
+        format!("{DROPPED_TABLE_PREFIX}{}", self.0)
+    }
+
+    pub fn lineage_key(self) -> String {
+        format!("{LINEAGE_PREFIX}{}", self.0)
     }
 
     /// The prefix of all the keys below.

@@ -9,6 +9,7 @@ mod gc;
 mod ingest;
 mod keys;
 mod lease;
+mod lineage;
 mod log;
 mod metrics;
 mod patch;
@@ -21,7 +22,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
+pub use bars::{Bar, BarChange, BarEdit, Bars, DroppedBars, LoadedBars, PageKey, get_page_key};
 pub use commit::{
     LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,
     WriterContext,

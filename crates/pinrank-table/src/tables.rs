@@ -9,7 +9,7 @@ use pinrank_storage::{SharedRuns, Storage};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::bars::BarFileCache;
+use crate::bars::{BarFileCache, DroppedRecord};
 use crate::commit::mark_outcome_unknown;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::ingest::UploadBudget;
@@ -162,6 +162,7 @@ impl Tables {
 
     /// Drops table `name` with its tags and returns its ID. Its leases are lost at once. Its files
     /// are deleted in the background or, if that fails, by [`Self::collect_dropped_tables`].
+    /// Its bars are kept.
     pub async fn drop_table(&self, name: &str) -> Result<TableId> {
         self.drop_table_if(name, true).await
     }
@@ -195,6 +196,7 @@ impl Tables {
                 Operation::put(log.keys.registry_key(), encode_value(&state.is_dropped())),
                 Operation::delete(format_head_key(name)?),
                 Operation::delete_prefix(log.keys.protection_prefix()),
+                DroppedRecord::create_put(log.keys, name),
             ]);
             // The comparison also fails after an earlier attempt has succeeded. The same reply must
             // show that, because a separate read could fail with an error that denies the drop.
@@ -205,13 +207,17 @@ impl Tables {
             }
             stored_state = result.get_entry(0).cloned();
         }
+        self.start_dropped_table_collection();
+        Ok(log.table_id())
+    }
+
+    pub(crate) fn start_dropped_table_collection(&self) {
         let tables = self.clone();
         self.spawn_task(async move {
             if let Err(error) = tables.collect_dropped_tables().await {
                 tracing::warn!(%error, "cannot delete the files of a dropped table");
             }
         });
-        Ok(log.table_id())
     }
 
     /// Runs `transaction`, which compares and rewrites a table's state, and returns whether it was

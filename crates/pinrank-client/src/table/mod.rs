@@ -4,10 +4,14 @@ mod partition;
 mod query;
 mod snapshot;
 
+use std::pin::pin;
+
 use arrow::datatypes::SchemaRef;
+use futures::{Stream, TryStreamExt, stream};
 use pinrank_core::api::{
     Acknowledgment, Action, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot,
-    ReadRequest, RowSelector, TableDescription, TakedownList, Update, WriteCommand, WriteRows,
+    ReadRequest, RowSelector, TableDescription, TakedownInfo, TakedownList, Update, WriteCommand,
+    WriteRows,
 };
 use pinrank_core::{Error, Result, TableId};
 use serde_json::{Map, Value};
@@ -136,29 +140,38 @@ impl Table {
     /// Lists all barred IDs, or those among `ids`, by reading every page. The result has each ID
     /// that is barred throughout the call.
     pub async fn list_takedowns(&self, ids: Option<Vec<i64>>) -> Result<TakedownList> {
-        let mut action = ListTakedowns { table: self.name().to_owned(), ids, page_token: None };
-        let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
-        loop {
+        collect_takedowns(self.stream_takedowns(ids, None)).await
+    }
+
+    /// Like [`Self::list_takedowns`], for the dropped table that had this name and `table_id`.
+    pub async fn list_dropped_takedowns(
+        &self,
+        table_id: TableId,
+        ids: Option<Vec<i64>>,
+    ) -> Result<TakedownList> {
+        collect_takedowns(self.stream_takedowns(ids, Some(table_id))).await
+    }
+
+    /// Streams the pages of [`Self::list_takedowns`] or, with a `dropped_table_id`, of
+    /// [`Self::list_dropped_takedowns`], newest first. A takedown can span several pages.
+    pub fn stream_takedowns(
+        &self,
+        ids: Option<Vec<i64>>,
+        dropped_table_id: Option<TableId>,
+    ) -> impl Stream<Item = Result<Vec<TakedownInfo>>> {
+        let table = self.name().to_owned();
+        let action = ListTakedowns { table, ids, page_token: None, dropped_table_id };
+        stream::try_unfold(Some(action), move |action| async move {
+            let Some(action) = action else { return Ok(None) };
             let page = self.call_action(&action).await?;
             if action.page_token.is_none() {
                 check_first_page(&page)?;
             }
-            for takedown in page.takedowns {
-                list.id_count += takedown.ids.len() as u64;
-                match list.takedowns.last_mut() {
-                    Some(last)
-                        if last.version == takedown.version && last.reason == takedown.reason =>
-                    {
-                        last.ids.extend(takedown.ids)
-                    }
-                    _ => list.takedowns.push(takedown),
-                }
-            }
-            action.page_token = page.next_page_token;
-            if action.page_token.is_none() {
-                return Ok(list);
-            }
-        }
+            let page_token = page.next_page_token;
+            let next_action =
+                page_token.is_some().then_some(ListTakedowns { page_token, ..action });
+            Ok(Some((page.takedowns, next_action)))
+        })
     }
 
     /// Leases the latest version.
@@ -173,7 +186,8 @@ impl Table {
         Ok(Snapshot::new(self.client.clone(), self.call_action(&action).await?))
     }
 
-    async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
+    /// Calls `action`, with the ID of [`Self::with_table_id`] if the handle has one.
+    pub async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
         let mut body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
         if let Some(table_id) = self.request.table_id {
             body["table_id"] = table_id.to_string().into();
@@ -188,6 +202,27 @@ impl std::ops::Deref for Table {
     fn deref(&self) -> &Reader {
         &self.reader
     }
+}
+
+async fn collect_takedowns(
+    pages: impl Stream<Item = Result<Vec<TakedownInfo>>>,
+) -> Result<TakedownList> {
+    let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
+    let mut pages = pin!(pages);
+    while let Some(page) = pages.try_next().await? {
+        for takedown in page {
+            list.id_count += takedown.ids.len() as u64;
+            match list.takedowns.last_mut() {
+                Some(last)
+                    if last.version == takedown.version && last.reason == takedown.reason =>
+                {
+                    last.ids.extend(takedown.ids)
+                }
+                _ => list.takedowns.push(takedown),
+            }
+        }
+    }
+    Ok(list)
 }
 
 /// A coordinator without paging truncates the list, and sends no `next_page_token`.

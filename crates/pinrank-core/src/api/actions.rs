@@ -14,6 +14,7 @@ use super::erasure::{ErasureList, ErasureStatus};
 use super::import::{
     ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
 };
+use super::lineage::{DroppedTableList, Lineage, RelatedTableList};
 use super::results::*;
 use super::upgrade::UpgradeStatus;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
@@ -243,7 +244,43 @@ define_actions! {
         /// The `next_page_token` of the previous page.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub page_token: Option<String>,
+        /// Lists the kept takedowns of the dropped table that had this ID and the name `table`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub dropped_table_id: Option<TableId>,
     } -> TakedownList;
+
+    /// Lists the dropped tables whose takedowns are kept.
+    "list_dropped_tables", Admin, Idempotent: ListDroppedTables {} -> DroppedTableList;
+
+    /// Deletes the kept takedowns of a dropped table.
+    "discard_takedowns", Admin, AtMostOnce: DiscardTakedowns {
+        /// The name that the table had.
+        pub table: String,
+        /// Its ID.
+        pub table_id: TableId,
+    } -> Empty;
+
+    /// Returns the tables whose exports a table has imported.
+    "describe_lineage", Read, Idempotent: DescribeLineage {
+        /// The table's name.
+        pub table: String,
+    } -> Lineage;
+
+    /// Records the tables whose exports a table imports.
+    "extend_lineage", Write, Idempotent: ExtendLineage {
+        /// The table's name.
+        pub table: String,
+        /// What to add.
+        pub lineage: Lineage,
+    } -> Empty;
+
+    /// Lists the existing and dropped tables whose takedowns apply to an export.
+    "list_related_tables", Write, Idempotent: ListRelatedTables {
+        /// The name of the table that imports the export. It need not exist.
+        pub table: String,
+        /// The IDs of the exported table and of its sources.
+        pub source_ids: Vec<TableId>,
+    } -> RelatedTableList;
 
     /// Leases a version.
     "pin", Read, Idempotent: PinSnapshot {
@@ -368,7 +405,7 @@ define_actions! {
         pub request_ids: Vec<String>,
     } -> Empty;
 
-    /// Drops a table with all its versions.
+    /// Drops a table with all its versions, and keeps its takedowns.
     "drop_table", Admin, AtMostOnce: DropTable {
         /// The table's name.
         pub table: String,

@@ -2,6 +2,7 @@
 
 mod actions;
 mod json_merge;
+mod lineage;
 mod memory_budget;
 mod metrics;
 mod read;

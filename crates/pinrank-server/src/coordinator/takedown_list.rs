@@ -1,4 +1,4 @@
-//! The actions about rights feeds and takedowns that are more than a call of the writer.
+//! Lists the takedowns of an existing or a dropped table.
 
 use std::cmp::Reverse;
 
@@ -6,7 +6,7 @@ use itertools::Itertools;
 use pinrank_core::api::{ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId};
-use pinrank_table::{Bar, SnapshotSelector, TableSelector};
+use pinrank_table::{LoadedBars, PageKey, SnapshotSelector, TableSelector, get_page_key};
 
 use super::Coordinator;
 
@@ -25,30 +25,24 @@ impl Coordinator {
         action: ListTakedowns,
     ) -> Result<TakedownList> {
         let tables = &self.context.tables;
-        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-        let table_id = pin.snapshot().id.table_id;
+        let (table_id, loaded) = match action.dropped_table_id {
+            Some(table_id) => {
+                table.check_id(table_id)?;
+                (table_id, tables.load_dropped_bars(table.name, table_id).await?.bars)
+            }
+            None => {
+                let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+                (pin.snapshot().id.table_id, tables.load_bars(&pin.snapshot().bars).await?)
+            }
+        };
         if let Some((expected_id, _)) = action.page_token.as_deref().and_then(parse_page_token) {
             TableSelector::with_id(table.name, expected_id).check_id(table_id)?;
         }
-        let loaded = tables.load_bars(&pin.snapshot().bars).await?;
         run_blocking(move || {
-            let page_token = action.page_token.as_deref();
-            let Some(ids) = action.ids else {
-                return select_page(table_id, loaded.iter_bars(), page_token);
-            };
-            let ids = ids.into_iter().sorted().dedup();
-            select_page(table_id, ids.filter_map(|id| Some((id, loaded.find_bar(id)?))), page_token)
+            select_page(table_id, &loaded, action.ids, action.page_token.as_deref())
         })
         .await
     }
-}
-
-/// Orders barred IDs. An ID keeps its key until its bar is lifted, so pages that are read from
-/// different versions neither repeat nor miss an ID that stays barred.
-type PageKey<'a> = (Reverse<u64>, &'a str, i64);
-
-fn get_page_key<'a>(&(id, bar): &(i64, &'a Bar)) -> PageKey<'a> {
-    (Reverse(bar.version), &bar.reason, id)
 }
 
 /// A page token is the table's ID and the key of the page's first ID.
@@ -57,9 +51,10 @@ fn parse_page_token(token: &str) -> Option<(TableId, PageKey<'_>)> {
     Some((table_id.parse().ok()?, (Reverse(version.parse().ok()?), reason, id.parse().ok()?)))
 }
 
-fn select_page<'a>(
+fn select_page(
     table_id: TableId,
-    bars: impl Iterator<Item = (i64, &'a Bar)>,
+    loaded: &LoadedBars,
+    ids: Option<Vec<i64>>,
     page_token: Option<&str>,
 ) -> Result<TakedownList> {
     let parse_token = |token| {
@@ -67,12 +62,16 @@ fn select_page<'a>(
             Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
         })
     };
-    let (first_key, mut id_count) = (page_token.map(parse_token).transpose()?, 0);
-    let mut bars = bars
-        .inspect(|_| id_count += 1)
-        .filter(|bar| first_key.is_none_or(|key| get_page_key(bar) >= key))
-        .k_smallest_relaxed_by_key(MAX_LISTED_IDS + 1, get_page_key)
-        .collect_vec();
+    let first_key = page_token.map(parse_token).transpose()?;
+    let (id_count, mut bars) = match ids {
+        None => (loaded.count_ids(), loaded.list_page(first_key, MAX_LISTED_IDS + 1)),
+        Some(ids) => {
+            let ids = ids.into_iter().sorted().dedup();
+            let bars = ids.filter_map(|id| Some((id, loaded.find_bar(id)?)));
+            let bars = bars.sorted_by_key(get_page_key);
+            (bars.len(), bars.filter(|bar| Some(get_page_key(bar)) >= first_key).collect())
+        }
+    };
     let next_page_token = (bars.get(MAX_LISTED_IDS))
         .map(|(id, bar)| format!("{table_id}/{}/{id}/{}", bar.version, bar.reason));
     bars.truncate(MAX_LISTED_IDS);
@@ -84,5 +83,5 @@ fn select_page<'a>(
         reason: group[0].1.reason.clone(),
         ids: group.iter().map(|&(id, _)| id).collect(),
     });
-    Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token })
+    Ok(TakedownList { id_count: id_count as u64, takedowns: takedowns.collect(), next_page_token })
 }

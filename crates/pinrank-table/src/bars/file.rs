@@ -1,7 +1,7 @@
 //! The file that holds the older bars of a table.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use pinrank_core::{Error, FileId, FileRef, Result};
 use pinrank_storage::Storage;
 use serde::{Deserialize, Serialize};
 
-use super::Bar;
+use super::{Bar, PageKey, get_page_key};
 
 /// A magic number, then format version 1 as a little-endian `u32`. Postcard follows.
 const HEADER: &[u8] = b"PRBR\x01\0\0\0";
@@ -32,6 +32,9 @@ pub(crate) struct BarFile {
     /// A Bloom filter of `ids` with one hash function.
     #[serde(skip)]
     filter: Vec<u64>,
+    /// The indexes of `ids` by page key. The first listing builds it.
+    #[serde(skip)]
+    page_order: OnceLock<Vec<u32>>,
 }
 
 impl BarFile {
@@ -49,7 +52,7 @@ impl BarFile {
         postcard::to_extend(&file, HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self> {
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
         let Some(body) = bytes.strip_prefix(HEADER) else {
             return Err(Error::data_corrupted("the header is not that of format version 1"));
         };
@@ -87,6 +90,29 @@ impl BarFile {
         self.ids[start_index..].iter().copied().zip(bars)
     }
 
+    /// Blocks. Iterates by page key, from `first_key` on.
+    pub fn iter_in_page_order(
+        &self,
+        first_key: Option<PageKey<'_>>,
+    ) -> impl Iterator<Item = (i64, &Bar)> + use<'_> {
+        let get_entry = |&index: &u32| {
+            (self.ids[index as usize], &self.bars[self.bar_indexes[index as usize] as usize])
+        };
+        let order = self.page_order.get_or_init(|| {
+            let mut order = Vec::from_iter(0..self.ids.len() as u32);
+            order.sort_by_cached_key(|index| get_page_key(&get_entry(index)).0);
+            let has_equal_version =
+                |left: &_, right: &_| get_entry(left).1.version == get_entry(right).1.version;
+            for indexes in order.chunk_by_mut(has_equal_version) {
+                indexes.sort_by_key(|index| get_page_key(&get_entry(index)));
+            }
+            order
+        });
+        let start =
+            order.partition_point(|index| Some(get_page_key(&get_entry(index))) < first_key);
+        order[start..].iter().map(get_entry)
+    }
+
     /// Fibonacci hashing, scaled to the filter's length.
     fn locate_filter_bit(&self, id: i64) -> (usize, u64) {
         let hash = (id as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -103,7 +129,7 @@ impl BarFileCache {
         let compute_weight = |_: &_, file: &Arc<BarFile>| {
             let reason_bytes: usize =
                 file.bars.iter().map(|bar| size_of::<Bar>() + bar.reason.len()).sum();
-            (file.ids.len() * 14 + reason_bytes).min(CACHE_BYTES as usize) as u32
+            (file.ids.len() * 18 + reason_bytes).min(CACHE_BYTES as usize) as u32
         };
         let builder = Cache::builder()
             .eviction_policy(EvictionPolicy::lru())

@@ -4,7 +4,10 @@
 //! with the number of barred IDs. Deletes, updates and reads of the latest version never read the
 //! file. No version has a live row whose ID it bars.
 
+mod dropped;
 mod file;
+mod page;
+mod replay;
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
@@ -13,7 +16,10 @@ use foldhash::HashMap;
 use pinrank_core::{FileRef, Result};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::dropped::DroppedRecord;
 pub(crate) use self::file::{BarFile, BarFileCache};
+pub use self::page::{PageKey, get_page_key};
+pub use self::replay::DroppedBars;
 use crate::Tables;
 
 /// Why and since when an ID is barred.
@@ -139,7 +145,7 @@ impl Bars {
 }
 
 /// The bars of one version, with their file in memory.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct LoadedBars {
     bars: Arc<Bars>,
     file: Arc<BarFile>,

@@ -166,7 +166,7 @@ impl Tables {
         Ok((Box::pin(self.collect_below(log, floor)).await?, floor))
     }
 
-    /// Deletes the files and the catalog keys of every dropped table.
+    /// Deletes the files and the catalog keys of every dropped table whose bars it can keep.
     pub async fn collect_dropped_tables(&self) -> Result<()> {
         self.inner.dropped_table_runs.run_task(Box::pin(self.collect_each_dropped_table())).await
     }
@@ -184,6 +184,7 @@ impl Tables {
     }
 
     async fn collect_dropped_table(&self, table_id: TableId) -> Result<()> {
+        Box::pin(self.store_dropped_bars(table_id)).await?;
         let log = self.open_log(table_id);
         let outcome = Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR)).await;
         self.inner.collectors.0.invalidate(&table_id);

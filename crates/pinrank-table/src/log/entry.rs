@@ -14,7 +14,7 @@ use crate::{BarEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 pub struct LogEntry {
     /// The commit's random ID.
     pub commit_id: CommitId,
-    /// The kind of write, such as `upsert`, for display only.
+    /// The kind of write, such as `upsert`. Those of several writes are joined by `+`.
     pub operation: String,
     /// The number of writes that share this version.
     pub write_count: u32,

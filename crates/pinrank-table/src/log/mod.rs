@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::append::{PreparedAppend, compare_head};
 pub use self::entry::{LogEntry, PatchEdit};
 pub use self::format::PayloadFormat;
-pub(crate) use self::payload::{MAX_INLINE_BYTES, Payload};
+pub(crate) use self::payload::{MAX_INLINE_BYTES, Payload, PayloadUpload};
 pub(crate) use self::state::TableState;
 use crate::keys::TableKeys;
 use crate::{Snapshot, VersionSummary};

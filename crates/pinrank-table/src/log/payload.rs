@@ -31,7 +31,7 @@ enum Location {
 }
 
 /// The upload of a payload's file, if it has one. Dropping it deletes an uncommitted file.
-pub(crate) struct PayloadUpload(Option<Upload>);
+pub(crate) struct PayloadUpload(pub Option<Upload>);
 
 impl<T: PayloadFormat> Payload<T> {
     /// Encodes `value`, and uploads it if it is large.

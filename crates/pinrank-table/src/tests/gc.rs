@@ -178,7 +178,7 @@ async fn drop_loses_leases_and_leaves_no_file_or_key() -> Result<()> {
 }
 
 /// Deletes `file` from the store although it is live.
-async fn lose_file(cluster: &Cluster, file: FileRef) -> Result<()> {
+pub(super) async fn lose_file(cluster: &Cluster, file: FileRef) -> Result<()> {
     let storage = cluster.node.storage();
     cluster
         .node
@@ -225,7 +225,10 @@ async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
     }
     let node = cluster.start_node();
     assert_eq!(node.list_live_files().await?.unreadable_files.len(), 3);
-    node.drop_table(TABLE).await?;
+    let table_id = node.drop_table(TABLE).await?;
+    // The checkpoint may have bars, which only an admin can give up.
+    assert_error_code(node.collect_dropped_tables().await, ErrorCode::Unavailable);
+    node.discard_dropped_bars(TABLE, table_id).await?;
     node.collect_dropped_tables().await?;
     assert_eq!(cluster.measure_catalog(REGISTRY_PREFIX).await?.0, 0);
     Ok(())

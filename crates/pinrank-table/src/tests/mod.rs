@@ -1,5 +1,6 @@
 //! Tests of the log, leases and garbage collection, on segments that consist only of metadata.
 
+mod dropped_bars;
 mod expiry;
 mod fixture;
 mod gc;

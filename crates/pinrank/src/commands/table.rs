@@ -6,11 +6,12 @@ use anyhow::{Context, Result, ensure};
 use arrow::datatypes::{DataType, Field, Schema};
 use clap::{ArgGroup, Args, Subcommand};
 use pinrank_client::WriteData;
-use pinrank_core::Metric;
 use pinrank_core::api::{
-    AddColumns, CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable, DropTable,
-    ListTables, ListVersions, RestoreVersion, SetRetention, WriteCommand,
+    AddColumns, CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable,
+    DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions, RestoreVersion,
+    SetRetention, WriteCommand,
 };
+use pinrank_core::{Metric, TableId};
 
 use super::connection::CommonOptions;
 use super::display::SetDisplayCommand;
@@ -65,7 +66,7 @@ pub enum TableCommand {
         #[command(flatten)]
         conditions: WriteConditions,
     },
-    /// Drop a table with all its versions.
+    /// Drop a table with all its versions. Its takedowns are kept for imports of its exports.
     Drop {
         table: String,
         /// Confirm that the rows are lost permanently
@@ -74,6 +75,18 @@ pub enum TableCommand {
         /// Confirm that the table's tags are lost too
         #[arg(long)]
         drop_tags: bool,
+    },
+    /// List the dropped tables whose takedowns are kept.
+    ListDropped,
+    /// Delete the kept takedowns of a dropped table.
+    DiscardTakedowns {
+        /// The name that the table had
+        table: String,
+        /// Its ID, from list-dropped
+        table_id: TableId,
+        /// Confirm that an import of an earlier export may bring the barred rows back
+        #[arg(long = "yes")]
+        is_confirmed: bool,
     },
 }
 
@@ -161,6 +174,14 @@ impl TableCommand {
                     "dropping table '{table}' cannot be undone; confirm with --yes"
                 );
                 options.run_action(DropTable { table, drop_tags }).await
+            }
+            Self::ListDropped => options.run_action(ListDroppedTables {}).await,
+            Self::DiscardTakedowns { table, table_id, is_confirmed } => {
+                ensure!(
+                    is_confirmed,
+                    "discarding the takedowns of table '{table}' cannot be undone; confirm with --yes"
+                );
+                options.run_action(DiscardTakedowns { table, table_id }).await
             }
         }
     }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use pinrank_client::Table;
+use pinrank_core::TableId;
 use pinrank_core::api::{LiftTakedown, TakeDown};
 
 use super::connection::CommonOptions;
@@ -38,6 +39,9 @@ pub struct ListTakedownsCommand {
     table: String,
     #[command(flatten)]
     id_options: IdOptions,
+    /// List those of the dropped table that had this ID; see `table list-dropped`
+    #[arg(long, value_name = "ID")]
+    dropped_table_id: Option<TableId>,
 }
 
 impl TakeDownCommand {
@@ -66,6 +70,10 @@ impl ListTakedownsCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let ids = self.id_options.load_ids()?;
         let table = Table::new(options.connect().await?, &self.table);
-        print_result(&table.list_takedowns(ids).await?, options.is_json)
+        let list = match self.dropped_table_id {
+            Some(table_id) => table.list_dropped_takedowns(table_id, ids).await?,
+            None => table.list_takedowns(ids).await?,
+        };
+        print_result(&list, options.is_json)
     }
 }

@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Shell, wait_until};
 
+const FIRST_PART_NAME: &str = "part-000000000000.parquet";
+
 /// Creates table `source`, in which no column has a default name or role.
 fn import_source(shell: &Shell) {
     let ids = || 0..3000_i64;
@@ -171,9 +173,8 @@ async fn read_token_exports_only_if_it_omits_takedowns() {
     shell.assert_failure("export photos backup", "--omit-takedowns");
     shell.run_command("export photos backup --omit-takedowns");
     shell.variables.pop();
-    let output = shell.create_command("import restored backup").output().unwrap();
-    assert!(output.status.success());
-    assert!(String::from_utf8(output.stderr).unwrap().contains("does not record takedowns"));
+    shell.assert_failure("import restored backup", "it was made with --omit-takedowns");
+    assert_eq!(shell.read_result("import restored backup --omit-takedowns")["row_count"], 4);
 }
 
 #[tokio::test]
@@ -189,7 +190,7 @@ async fn killed_export_leaves_no_destination() {
     std::fs::create_dir(shell.get_path("output")).unwrap();
     let mut process = shell.create_command("export source output/backup").spawn().unwrap();
     wait_until(|| {
-        shell.list_directory("output").iter().any(|path| path.read_dir().unwrap().count() > 0)
+        shell.list_directory("output").iter().any(|path| path.join(FIRST_PART_NAME).exists())
     });
     process.kill().unwrap();
     process.wait().unwrap();

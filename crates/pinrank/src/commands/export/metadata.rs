@@ -1,32 +1,23 @@
 //! The footer entries with which `import` recreates an exported table and detects a missing part.
 
-use std::fs::File;
-use std::io::{BufReader, Read, Seek, SeekFrom};
-use std::ops::Range;
-
 use anyhow::{Context, Result, ensure};
 use arrow::datatypes::{Fields, Schema};
 use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use parquet::arrow::{ArrowWriter, encode_arrow_schema};
-use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
-use pinrank_core::api::{TableDescription, TakedownInfo};
+use parquet::arrow::encode_arrow_schema;
+use parquet::file::metadata::{FileMetaData, KeyValue};
+use pinrank_core::api::{SourceVersions, TableDescription, TakedownInfo};
 use pinrank_core::{Metric, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::checksum::HashingFile;
+use super::takedowns::TakedownSummary;
 
 const METADATA_KEY: &str = "pinrank.export";
 /// The table's Arrow schema, which may have types that Parquet lacks.
 const SCHEMA_KEY: &str = "pinrank.schema";
-/// The bytes of the file that hold all takedowns as JSON. Every file has them, so that a partial
-/// import restores them too. They are outside the footer, whose size other readers limit.
-const TAKEDOWNS_RANGE_KEY: &str = "pinrank.takedowns_range";
-/// That JSON itself, in format version 2.
-const TAKEDOWNS_KEY: &str = "pinrank.takedowns";
 /// Version 1 has no takedowns. A release that would not find them refuses the version.
-const FORMAT_VERSION: u64 = 3;
+const FORMAT_VERSION: u64 = 4;
 
 /// What defines a table besides its Arrow schema.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,11 +34,17 @@ pub struct TableDefinition {
 /// Equal in all files of one export.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExportMetadata {
+    pub format_version: u64,
     pub table: String,
     pub table_id: TableId,
     pub version: u64,
     /// The number of rows in all files together.
     pub row_count: u64,
+    /// `None` if they were omitted, and before format 4.
+    pub takedowns: Option<TakedownSummary>,
+    /// The sources in the table's lineage.
+    #[serde(default)]
+    pub sources: SourceVersions,
     #[serde(flatten)]
     pub definition: TableDefinition,
 }
@@ -67,21 +64,36 @@ impl From<&TableDescription> for TableDefinition {
 }
 
 impl ExportMetadata {
-    pub(super) fn new(description: &TableDescription) -> Self {
+    pub(super) fn new(
+        description: &TableDescription,
+        takedowns: Option<TakedownSummary>,
+        sources: SourceVersions,
+    ) -> Self {
         let TableDescription { table_id, version, row_count, .. } = *description;
         Self {
+            format_version: FORMAT_VERSION,
             table: description.table.clone(),
             table_id,
             version,
             row_count,
+            takedowns,
+            sources,
             definition: description.into(),
         }
     }
 
     pub(super) fn encode(&self) -> KeyValue {
-        let mut value = json!(self);
-        value["format_version"] = FORMAT_VERSION.into();
-        KeyValue::new(METADATA_KEY.to_owned(), value.to_string())
+        KeyValue::new(METADATA_KEY.to_owned(), json!(self).to_string())
+    }
+
+    /// Returns the exported table and its sources, each with the version through which
+    /// `takedowns`, the export's own, cover it.
+    pub fn list_sources(&self, takedowns: &[TakedownInfo]) -> SourceVersions {
+        // The takedowns were listed after the rows' version was pinned.
+        let versions = takedowns.iter().map(|takedown| takedown.version);
+        let version =
+            if self.format_version == 1 { 0 } else { versions.fold(self.version, u64::max) };
+        self.sources.clone().into_iter().chain([(self.table_id, version)]).collect()
     }
 
     /// Returns `None` if `footer` is not that of an exported file.
@@ -95,33 +107,6 @@ impl ExportMetadata {
         );
         serde_json::from_value(value).context(METADATA_KEY)
     }
-}
-
-/// Must precede the first row.
-pub(super) fn write_takedowns(writer: &mut ArrowWriter<HashingFile>, json: &[u8]) -> Result<()> {
-    let range = json!(writer.bytes_written()..writer.bytes_written() + json.len());
-    writer.append_key_value_metadata(KeyValue::new(
-        TAKEDOWNS_RANGE_KEY.to_owned(),
-        range.to_string(),
-    ));
-    Ok(writer.write_all(json)?)
-}
-
-/// Returns `None` if the exported `file` does not record takedowns.
-pub fn read_takedowns(mut file: &File) -> Result<Option<Vec<TakedownInfo>>> {
-    let metadata = ParquetMetaDataReader::new().parse_and_finish(file)?;
-    let footer = metadata.file_metadata();
-    // A program that rewrites the file may keep the entry, but not the bytes.
-    let Some(text) =
-        find_entry(footer, TAKEDOWNS_RANGE_KEY).filter(|_| is_written_by_export(footer))
-    else {
-        let takedowns = find_entry(footer, TAKEDOWNS_KEY).map(serde_json::from_str);
-        return takedowns.transpose().context(TAKEDOWNS_KEY);
-    };
-    let range: Range<u64> = serde_json::from_str(text).context(TAKEDOWNS_RANGE_KEY)?;
-    file.seek(SeekFrom::Start(range.start))?;
-    let reader = BufReader::new(file.take(range.end.saturating_sub(range.start)));
-    serde_json::from_reader(reader).map(Some).context(TAKEDOWNS_RANGE_KEY)
 }
 
 pub(super) fn encode_table_schema(schema: &Schema) -> KeyValue {

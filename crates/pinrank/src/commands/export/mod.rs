@@ -5,6 +5,7 @@
 mod checksum;
 mod metadata;
 mod parts;
+mod takedowns;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -12,8 +13,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, value_parser};
 use pinrank_client::{Client, PinOptions, Snapshot, StreamOptions, Table};
-use pinrank_core::ErrorCode;
-use pinrank_core::api::{DescribeTable, TakedownInfo};
+use pinrank_core::api::{DescribeLineage, DescribeTable, SourceVersions};
+use pinrank_core::{Error, ErrorCode};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde_json::{Value, json};
@@ -21,9 +22,11 @@ use serde_json::{Value, json};
 pub use self::checksum::read_verified_footer;
 pub use self::metadata::{
     ExportMetadata, TableDefinition, decode_table_fields, find_entry, is_original_export,
-    is_written_by_export, read_takedowns,
+    is_written_by_export,
 };
 use self::parts::PartWriter;
+pub use self::takedowns::{TAKEDOWN_FILE_NAME, read_takedowns};
+use self::takedowns::{TakedownSummary, write_takedown_file};
 use super::connection::CommonOptions;
 use super::output::print_result;
 use crate::process::listen_for_stop_signal;
@@ -76,11 +79,12 @@ impl ExportCommand {
 
     async fn write_snapshot(&self, client: &Client, snapshot: &Snapshot) -> Result<Value> {
         let action = DescribeTable { table: self.table.clone(), version: Some(snapshot.version()) };
-        let mut description = client.call_action(&action).await?;
+        let table =
+            Table::new(client.clone(), &self.table).with_table_id(snapshot.description().table_id);
+        let mut description = table.call_action(&action).await?;
         if self.copy_objects {
             description.reference_columns.clear();
         }
-        let takedowns = self.list_takedowns(client).await?;
         let destination = std::path::absolute(&self.destination)?;
         let parent = destination.parent().context("the destination has no parent directory")?;
         let staging_directory = tempfile::Builder::new()
@@ -92,15 +96,23 @@ impl ExportCommand {
             destination.extension().is_some_and(|extension| extension == "parquet");
         let (job_count, max_part_bytes) =
             if is_single_file { (1, usize::MAX) } else { (self.jobs, MAX_PART_BYTES) };
-        let takedowns_json = takedowns.as_ref().map(serde_json::to_vec).transpose()?;
+        // The lineage is read first, so that it claims no takedown that the file lacks.
+        let sources = read_sources(&table).await?;
+        let takedown_path = staging_directory.path().join(TAKEDOWN_FILE_NAME);
+        let takedowns = self.write_takedowns(&table, &takedown_path).await?;
+        let barred_count = takedowns.as_ref().map(|summary| summary.id_count);
+        let takedown_path = (barred_count > Some(0)).then_some(&*takedown_path);
+        let metadata = ExportMetadata::new(&description, takedowns, sources);
         let writer = PartWriter::new(
             snapshot,
             &description,
-            takedowns_json,
+            &metadata,
+            takedown_path.filter(|_| is_single_file),
             staging_directory.path(),
             max_part_bytes,
         );
-        let paths = writer.write_parts(job_count).await?;
+        let mut paths = writer.write_parts(job_count).await?;
+        paths.extend(takedown_path.filter(|_| !is_single_file).map(Path::to_owned));
         let byte_count =
             paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
 
@@ -115,23 +127,38 @@ impl ExportCommand {
             "table": description.table,
             "version": description.version,
             "row_count": description.row_count,
-            "barred_count": takedowns.map(|list| list.iter().map(|info| info.ids.len()).sum::<usize>()),
+            "barred_count": barred_count,
             "file_count": paths.len(),
             "file_bytes": byte_count,
         }))
     }
 
-    /// Lists the current takedowns whichever version is exported, as a restore of it would obey those.
-    async fn list_takedowns(&self, client: &Client) -> Result<Option<Vec<TakedownInfo>>> {
+    /// Writes the current takedowns whichever version is exported, as a restore of it would obey
+    /// those. It leaves no file at `path` if there are none.
+    async fn write_takedowns(&self, table: &Table, path: &Path) -> Result<Option<TakedownSummary>> {
         if self.omit_takedowns {
             return Ok(None);
         }
-        match Table::new(client.clone(), &self.table).list_takedowns(None).await {
-            Err(error) if error.code == ErrorCode::PermissionDenied => Err(error).context(
-                "cannot list the barred IDs, which a backup needs; --omit-takedowns exports only the rows",
-            ),
-            outcome => Ok(Some(outcome?.takedowns)),
+        let summary = write_takedown_file(table, path).await.map_err(|error| {
+            match error.downcast_ref::<Error>().map(|error| error.code) {
+                Some(ErrorCode::PermissionDenied) => error.context(
+                    "cannot list the barred IDs, which a backup needs; --omit-takedowns exports only the rows",
+                ),
+                _ => error,
+            }
+        })?;
+        if summary.id_count == 0 {
+            std::fs::remove_file(path)?;
         }
+        Ok(Some(summary))
+    }
+}
+
+async fn read_sources(table: &Table) -> Result<SourceVersions> {
+    match table.call_action(&DescribeLineage { table: table.name().to_owned() }).await {
+        // A coordinator of release 0.2.0 lacks the action. A backup must not wait for its upgrade.
+        Err(error) if error.code == ErrorCode::InvalidArgument => Ok(SourceVersions::new()),
+        outcome => Ok(outcome?.sources),
     }
 }
 

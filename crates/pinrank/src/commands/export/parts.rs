@@ -22,12 +22,13 @@ use tokio::task::spawn_blocking;
 
 use super::ExportMetadata;
 use super::checksum::{CREATED_BY, HashingFile};
-use super::metadata::{encode_table_schema, write_takedowns};
+use super::metadata::encode_table_schema;
+use super::takedowns::embed_takedown_file;
 use crate::commands::input::map_leaf_types;
 use crate::commands::output::create_progress_bar;
 
 /// Each job buffers one row group.
-const MAX_ROW_GROUP_BYTES: usize = 24 << 20;
+pub(super) const MAX_ROW_GROUP_BYTES: usize = 24 << 20;
 const MIN_ROWS_PER_JOB: u64 = 1000;
 /// A coordinator limits the memory of one token's streams, and refuses further ones.
 const MAX_CONCURRENT_JOBS: usize = 32;
@@ -35,8 +36,9 @@ const MAX_CONCURRENT_JOBS: usize = 32;
 pub(super) struct PartWriter<'a> {
     snapshot: &'a Snapshot,
     description: &'a TableDescription,
-    /// The takedowns as JSON, unless they are omitted.
-    takedowns: Option<Vec<u8>>,
+    metadata: &'a ExportMetadata,
+    /// The takedown file that the only part of a single-file export embeds.
+    embedded_path: Option<&'a Path>,
     directory: &'a Path,
     max_part_bytes: usize,
     progress_bar: ProgressBar,
@@ -46,12 +48,21 @@ impl<'a> PartWriter<'a> {
     pub fn new(
         snapshot: &'a Snapshot,
         description: &'a TableDescription,
-        takedowns: Option<Vec<u8>>,
+        metadata: &'a ExportMetadata,
+        embedded_path: Option<&'a Path>,
         directory: &'a Path,
         max_part_bytes: usize,
     ) -> Self {
         let progress_bar = create_progress_bar("Exporting rows", description.row_count);
-        Self { snapshot, description, takedowns, directory, max_part_bytes, progress_bar }
+        Self {
+            snapshot,
+            description,
+            metadata,
+            embedded_path,
+            directory,
+            max_part_bytes,
+            progress_bar,
+        }
     }
 
     /// Writes and syncs at least one file, and returns the paths.
@@ -143,8 +154,7 @@ impl<'a> PartWriter<'a> {
         schema: &SchemaRef,
         table_schema: &Schema,
     ) -> Result<ArrowWriter<HashingFile>> {
-        let entries =
-            vec![ExportMetadata::new(self.description).encode(), encode_table_schema(table_schema)];
+        let entries = vec![self.metadata.encode(), encode_table_schema(table_schema)];
         let mut properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(entries))
@@ -165,8 +175,8 @@ impl<'a> PartWriter<'a> {
         let file = HashingFile::new(File::create_new(path)?);
         let mut writer = ArrowWriter::try_new(file, schema.clone(), Some(properties.build()))?;
         HashingFile::reserve_checksum(&mut writer)?;
-        if let Some(json) = &self.takedowns {
-            write_takedowns(&mut writer, json)?;
+        if let Some(path) = self.embedded_path {
+            embed_takedown_file(&mut writer, path)?;
         }
         Ok(writer)
     }

@@ -26,7 +26,6 @@ use arrow::datatypes::Fields;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use parking_lot::Mutex;
-use pinrank_client::Table;
 use pinrank_core::api::Acknowledgment;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
@@ -39,7 +38,7 @@ use self::profile::InputProfile;
 use self::progress::{ImportClient, Progress};
 use self::repeats::{ImportKind, RepeatOptions};
 use self::schema::{check_files, list_file_schemas};
-use self::takedowns::{read_takedowns, restore_takedowns};
+use self::takedowns::{collect_takedowns, restore_takedowns};
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
 use super::connection::CommonOptions;
@@ -70,7 +69,7 @@ pub struct ImportCommand {
     /// Accept some of the files of an export without the others
     #[arg(long)]
     allow_partial: bool,
-    /// Do not restore the barred IDs of an export
+    /// Bar no ID: neither those of an export, nor those that its table barred later
     #[arg(long)]
     omit_takedowns: bool,
     /// Write null for a key that only some rows of a JSON file have, even if that replaces a value
@@ -117,11 +116,8 @@ impl ImportCommand {
         let mut converter = RowConverter { schema, assembler, chunk_bytes };
         block_in_place(|| check_files(&file_schemas, &converter, !target.has_table()))?;
         let files = profile.list_files();
-        let takedowns = if self.omit_takedowns {
-            Vec::new()
-        } else {
-            block_in_place(|| read_takedowns(&files))?
-        };
+        let takedowns =
+            collect_takedowns(&client, &self.table, &files, self.omit_takedowns).await?;
         let (description, schema) = target.open_table(&converter.schema).await?;
         converter.schema = schema;
 
@@ -150,8 +146,7 @@ impl ImportCommand {
         if let Some(partition) = profile.describe_partition(&sources, fields) {
             print_message(partition);
         }
-        let table = Table::new(client.clone(), &self.table);
-        let restored_bar_count = restore_takedowns(&client, &table, takedowns).await?;
+        let restored_bar_count = restore_takedowns(&client, &description, takedowns).await?;
         let progress =
             Progress::begin(import_client, identity, earlier_import.state, chunks, *restart)
                 .await?;

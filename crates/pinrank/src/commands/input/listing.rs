@@ -10,6 +10,7 @@ use percent_encoding::percent_decode_str;
 use walkdir::{DirEntry, WalkDir};
 
 use super::table_formats::check_not_table;
+use crate::commands::export::TAKEDOWN_FILE_NAME;
 use crate::commands::output::print_message;
 
 pub(super) const BINARY_EXTENSIONS: &[&str] =
@@ -66,7 +67,9 @@ pub fn list_input_files(paths: &[PathBuf], manifest: Option<&Path>) -> Result<Ve
     let manifest = manifest.transpose()?;
     let is_manifest = |path: &Path| manifest.is_some() && path.canonicalize().ok() == manifest;
     let (mut files, mut checked_directories) = (Vec::new(), HashSet::new());
-    for root in paths {
+    // The takedowns of an export are read through its parts, also if a pattern lists their file.
+    for root in paths.iter().filter(|path| paths.len() == 1 || !path.ends_with(TAKEDOWN_FILE_NAME))
+    {
         let mut add_files = || {
             for path in
                 expand_path(root, &is_manifest)?.into_iter().filter(|path| !is_manifest(path))
@@ -121,6 +124,7 @@ fn expand_path(path: &Path, is_manifest: &dyn Fn(&Path) -> bool) -> Result<Vec<P
             );
         }
     }
+    skipped_paths.retain(|path| !path.ends_with(TAKEDOWN_FILE_NAME));
     if !skipped_paths.is_empty() {
         let names = skipped_paths.iter().take(MAX_PRINTED_PATH_COUNT).map(|path| path.display());
         print_message(format_args!(

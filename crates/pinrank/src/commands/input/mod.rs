@@ -38,7 +38,6 @@ use arrow::buffer::Buffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
 use itertools::Itertools;
-use pinrank_core::api::TakedownInfo;
 use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
@@ -52,7 +51,7 @@ pub use self::pairing::{Shard, check_generated_ids, order_matrices};
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
 pub use self::types::{get_list_item, map_leaf_types, merge_fields};
-use super::export::{ExportMetadata, read_takedowns};
+use super::export::ExportMetadata;
 
 /// The approximate size of a split. Changing it changes the format of import progress files,
 /// because a recorded chunk must lie in one split.
@@ -219,11 +218,6 @@ impl InputFile {
             }
         }
         Ok(())
-    }
-
-    /// Returns the takedowns of an exported file, if it records them.
-    pub fn read_takedowns(&self) -> Result<Option<Vec<TakedownInfo>>> {
-        read_takedowns(&self.open()?)
     }
 
     /// Blocks. Returns a hash of the file's bytes. Progress files record it.

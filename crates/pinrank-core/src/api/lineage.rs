@@ -1,0 +1,73 @@
+//! Tables that are related through exports, and the takedowns that outlive a drop.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::TableId;
+
+/// For each table that rows may come from, the version through which its takedowns were applied.
+pub type SourceVersions = BTreeMap<TableId, u64>;
+
+/// What the imports of exports have recorded about a table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The exported tables, their own sources, and the tables whose takedowns the imports applied.
+    pub sources: SourceVersions,
+    /// The table's takedowns through this version are all copies of those of `sources`.
+    pub copied_version: u64,
+}
+
+/// Takedowns of a dropped table that cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakedownGap {
+    /// Those through this version may be missing. `None` stands for all versions.
+    pub last_version: Option<u64>,
+    /// The error.
+    pub cause: String,
+}
+
+/// A table whose takedowns apply to the import of an export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelatedTable {
+    /// The name that it has or had.
+    pub table: String,
+    /// Its ID.
+    pub table_id: TableId,
+    /// Whether only its takedowns remain.
+    pub is_dropped: bool,
+    /// Its own sources.
+    pub lineage: Lineage,
+    /// Set if some of its takedowns cannot be read.
+    pub gap: Option<TakedownGap>,
+}
+
+/// The result of `list_related_tables`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelatedTableList {
+    /// Ordered by ID.
+    pub tables: Vec<RelatedTable>,
+}
+
+/// A dropped table whose takedowns are kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DroppedTable {
+    /// The name that it had.
+    pub table: String,
+    /// Its ID.
+    pub table_id: TableId,
+    /// The time of the drop.
+    pub dropped_at: DateTime<Utc>,
+    /// The number of barred IDs that can be read.
+    pub id_count: u64,
+    /// Set if some of its takedowns cannot be read.
+    pub gap: Option<TakedownGap>,
+}
+
+/// The result of `list_dropped_tables`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DroppedTableList {
+    /// Newest first.
+    pub tables: Vec<DroppedTable>,
+}
