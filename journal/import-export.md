@@ -25,15 +25,29 @@ After export, drop and import, a feed published a taken-down photo again. The al
 
 | Decision | Alternative | Why not |
 | --- | --- | --- |
-| The list is in every file's footer, under its checksum | A separate file, or only the first part | A single-file export and `--allow-partial` would lose it. The cost is one copy for each part of up to 1 GiB |
+| One Parquet file, with its checksum in every part. A single-file export embeds it | JSON in every part, as in formats 2 and 3 | Built first, so that `--allow-partial` could not lose it. At 72 bytes a takedown, 15 million filled a 1 GiB part, and the export failed with `File exists` |
+| The name `_takedowns` | `takedowns.parquet` | pyarrow would read it as rows, and so would DuckDB's `*.parquet` with a leading underscore too |
+| An export without its takedowns is refused | A warning | Nobody reads the output of a restore that exits with 0 |
 | The current bars | Those of the exported version | A backup of an old tag would bring back every photo taken down since, which `restore_version` does not |
 | An export needs the write role, or `--omit-takedowns` | Let read tokens list takedowns | Reasons such as court orders are not for every reader. Omitting them silently is the original fault |
 | An import refuses to bar an ID that has a row | Take the row down | It may have been published again after a lift, and its only copy would be deleted |
 | Format 2 | An extra key in format 1 | An older release would import the rows and ignore the bars |
 
 A page token of `list_takedowns` is the sort key (version, reason, ID) of the next ID. An offset would skip
-IDs after a lift, and a pinned version would need a lease between pages. Each page selects from all bars
-in linear time.
+IDs after a lift, and a pinned version would need a lease between pages. Each page first selected from all bars,
+so a listing was quadratic. The bar file is sorted by ID, so a coordinator now sorts an index of it by that key at its first listing
+(4 bytes an ID), and a page costs its length plus the changes since the file.
+
+Two exports each, of 1,000 rows with takedowns of 250,000 IDs and one reason, on 4 cores of a busy machine. The builds ran one after
+the other, the new one in the `dev` profile, so only the growth is comparable:
+
+| Barred IDs | 0.2.0 | With the index; the first builds it | Size |
+| --- | --- | --- | --- |
+| 1M | 0.43, 0.41 s | 0.59, 0.45 s | 22 MB, then 8 MB |
+| 4M | 2.7, 2.6 s | 2.3, 1.6 s | 88 MB, then 33 MB |
+| 16M | 26, 31 s | 10.9, 6.6 s | 350 MB, then 133 MB |
+
+The takedowns that follow an export are in [dropped-takedowns.md](dropped-takedowns.md).
 
 ## JSON
 
