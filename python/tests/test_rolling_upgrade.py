@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import BINARY_PATH, Cluster, is_listening, pause_processes, wait_until
+from support.commands import create_rows
 
 PREVIOUS_DIRECTORY = Path(os.environ.get("PINRANK_PREVIOUS_RELEASE", ""))
 PREVIOUS_BINARY_PATH = PREVIOUS_DIRECTORY / "pinrank"
@@ -119,6 +120,20 @@ def test_finalization_stops_the_previous_release(cluster):
     assert_start_refused(old_node["command"])
     assert all(map(is_listening, cluster.urls))
     assert read_upgrade_status(cluster)["format_level"] == 2
+
+
+def test_export_of_the_previous_release_obeys_the_takedowns_of_a_dropped_table(cluster, tmp_path):
+    client, path = cluster.connect_client(), tmp_path / "backup"
+    table = client.create_table("photos", create_rows(range(4)), vector_column="embedding")
+    table.take_down([0])
+    run_command(cluster, "export", "photos", path, binary_path=PREVIOUS_BINARY_PATH)
+    table.take_down([1])
+    for index in range(len(cluster.nodes)):
+        replace_node(cluster, index, BINARY_PATH)
+    client.drop_table("photos")
+    result = run_command(cluster, "import", "restored", path)
+    assert result.returncode == 0, result.stderr
+    assert sorted(client.open_table("restored").scan().to_arrow()["id"].to_pylist()) == [2, 3]
 
 
 def assert_start_refused(command):
