@@ -60,3 +60,16 @@ Before 0.2.0 there were no such records. The comparison of the last chunk with t
 A sheet with a column `asset_id` beside a matrix got the IDs 0, 1, ... without an option, so a takedown of asset 1 removed another photo or
 none. A sheet can carry IDs, so their absence may be a mistake, and it needs `--first-id`. A matrix cannot, and its row index is how NumPy users
 name a row, so an input of only matrices keeps the default for an empty table.
+
+## Speed
+
+Release 0.2.0 already hashed every file, so the identity adds no read. The change replaces two local fsyncs for each chunk by one more key in its
+commit, and calls at the beginning and the end of a run. Both builds have the development profile. The command and a cluster of one node shared 4 cores of a
+Xeon that also compiled, with all files in memory, which favors the local log. Four alternating runs, in seconds:
+
+| Input | Before | After | Refusal of a repeat |
+| --- | --- | --- | --- |
+| Parquet, 2 million rows of 128 dimensions, 1.04 GB | 2.50, 2.54, 2.31, 2.36 | 2.45, 2.44, 2.69, 2.58 | 0.25 to 0.29 |
+| 1,000 Parquet files of 10 rows | 2.25, 2.34, 2.13, 2.68 | 1.90, 2.50, 2.52, 2.65 | 0.10 to 0.18 |
+
+The medians rose by 0.1 and 0.2 s, and the ranges overlap. A refusal includes the first pass and the hash, so those take about a tenth of the large import.
