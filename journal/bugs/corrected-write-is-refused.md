@@ -13,3 +13,5 @@ are equal, or if its rows differ in equal wire types. Keeping only the set of re
 
 **Cost and limits.** The first 32 MiB of each upsert and merge are hashed twice, and a refusal waits up to 2 s for the rest of its stream. Larger inputs,
 JSON merges, and view or dictionary types have no such hash, so after a change of the columns their correction still needs a new ID.
+
+**Later.** This mechanism was deleted. A refusal spends its request ID: [request-ids.md](../request-ids.md).

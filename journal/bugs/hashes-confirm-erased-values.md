@@ -15,3 +15,5 @@ recognized for an hour after it, so it would need a second key file with its own
 
 **Cost and limits.** Request records have format 4, and packs and patch files format 2. A repeat across a replacement of the secret gets `COMMIT_UNKNOWN`.
 Whoever has both etcd's files and the secret can still confirm a guess.
+
+**Later.** The rejected key was adopted, and the secret keys no new record: [request-ids.md](../request-ids.md).

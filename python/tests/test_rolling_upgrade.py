@@ -7,13 +7,17 @@ import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
+import pinrank
 from support.cluster import BINARY_PATH, Cluster, is_listening, pause_processes, wait_until
 from support.commands import create_rows
+from support.data import PHOTOS, create_table
 
 PREVIOUS_DIRECTORY = Path(os.environ.get("PINRANK_PREVIOUS_RELEASE", ""))
 PREVIOUS_BINARY_PATH = PREVIOUS_DIRECTORY / "pinrank"
+BENCH_PATH = BINARY_PATH.with_name("pinrank-bench")
 # Each recorder commits this many versions between two steps of an upgrade.
 STEP_VERSION_COUNT = 20
 
@@ -71,7 +75,7 @@ def record_history(cluster, bench_path, table_name, directory):
         finally:
             process.terminate()
     assert process.returncode == 0
-    result = run_command(cluster, "check-history", path, binary_path=bench_path)
+    result = run_command(cluster, "check-history", path, binary_path=BENCH_PATH)
     assert result.returncode == 0, result.stderr
     assert "of which 0 failed" in result.stderr
 
@@ -102,6 +106,36 @@ def test_nodes_upgrade_and_downgrade_one_at_a_time_without_a_failed_request(clus
         assert run_command(cluster, "upgrade", "finalize").returncode == 0
         wait_for_commits(client, directories)
     assert client.get_status()["format_level"] == 2
+
+
+def test_records_and_refusals_hold_across_releases(cluster):
+    table, outcomes = create_table(cluster.connect_client(), "photos", PHOTOS), {}
+
+    def send_writes(step):
+        """Return the acknowledgments of some writes, beside which two others are refused."""
+        with pytest.raises(pinrank.InvalidArgumentError):
+            table.merge({"id": [0], f"column_{step}": [1]}, request_id=f"refused input {step}")
+        with pytest.raises(pinrank.InvalidArgumentError):
+            table.update({f"column_{step}": 1}, ids=[0], request_id=f"refused update {step}")
+        return [
+            table.upsert(PHOTOS[:2], request_id=f"upsert {step}"),
+            table.update({"agency_id": step}, ids=[1], request_id=f"update {step}"),
+            table.delete(where=f"id = {step + 2}", request_id=f"delete {step}"),
+            table.take_down([step + 50], reason="test", request_id=f"takedown {step}"),
+        ]
+
+    for step, binary_path in enumerate([BINARY_PATH, PREVIOUS_BINARY_PATH, BINARY_PATH, None]):
+        outcomes[step] = send_writes(step)
+        table.add_columns({f"column_{step}": pa.int64()})
+        if binary_path:
+            for index in range(len(cluster.nodes)):
+                replace_node(cluster, index, binary_path)
+        else:
+            assert run_command(cluster, "upgrade", "finalize").returncode == 0
+        for earlier_step, expected in outcomes.items():
+            assert send_writes(earlier_step) == expected
+            with pytest.raises(pinrank.AlreadyExistsError):
+                table.upsert(PHOTOS[:1], request_id=f"upsert {earlier_step}")
 
 
 def test_finalization_stops_the_previous_release(cluster):

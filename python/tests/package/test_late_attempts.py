@@ -124,17 +124,19 @@ def test_refused_reference_stays_refused_once_its_object_exists(tmp_path):
         options = {"vector_column": "embedding", "reference_columns": ["image"]}
         table = client.create_table("photos", create_batches(present_path)[:1], **options)
         writes = [
-            lambda rows: table.upsert(rows, request_id="load"),
-            lambda rows: client.create_table("scans", rows, request_id="load", **options),
+            lambda rows, request_id: table.upsert(rows, request_id=request_id),
+            lambda rows, request_id: client.create_table(
+                "scans", rows, request_id=request_id, **options
+            ),
         ]
         for message in ["missing.jpg", "another attempt with this request_id was refused"]:
             for write in writes:
                 with pytest.raises(pinrank.InvalidArgumentError, match=message):
-                    write(create_batches(missing_path))
+                    write(create_batches(missing_path), "load")
             missing_path.write_bytes(b"photo")
         assert (table.count_rows(), client.list_tables()) == (1, ["photos"])
         for write in writes:
-            write(create_batches(present_path))
+            write(create_batches(present_path), "corrected")
         assert table.count_rows() == client.open_table("scans").count_rows() == 10_000
 
 

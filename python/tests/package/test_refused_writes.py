@@ -1,4 +1,4 @@
-"""A refusal is final for its write, and leaves the request ID to a corrected one."""
+"""A refusal spends its request ID, so that no earlier attempt can commit."""
 
 import pyarrow as pa
 import pytest
@@ -7,47 +7,43 @@ import pinrank
 from support.data import create_rows, create_table, generate_vectors
 
 
-def test_corrected_write_reuses_its_request_id_after_two_refusals(client, table_name):
-    table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
+@pytest.fixture
+def table(client, table_name):
+    return create_table(client, table_name, create_rows([0], generate_vectors(1)))
 
-    def upsert_value(value):
-        return table.upsert(create_rows([1], generate_vectors(1), rating=[value]), request_id="a")
+
+def test_refused_rows_stay_refused_after_the_cause_has_gone(table):
+    def merge_ratings(ratings, request_id):
+        return table.merge(pa.table({"id": [0, 1], "rating": ratings}), request_id=request_id)
 
     with pytest.raises(pinrank.InvalidArgumentError, match="rating"):
-        upsert_value(300)
+        merge_ratings([3, 4], "a")
     table.add_columns({"rating": pa.int8()})
-    with pytest.raises(pinrank.InvalidArgumentError, match="rating"):
-        upsert_value(300)
-    assert upsert_value(3).row_count == 1
+    for ratings in [3, 4], pa.array([3, 4], pa.int8()), [3, 5]:
+        with pytest.raises(pinrank.InvalidArgumentError, match="use a new request_id"):
+            merge_ratings(ratings, "a")
+    assert merge_ratings([3, 4], "b").row_count == 1
 
 
-def test_refused_rows_stay_refused_in_any_order_and_batches(client, table_name):
-    table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
+def test_refused_json_rows_stay_refused_after_the_cause_has_gone(table, stock_client):
+    def merge_rating():
+        rows = [{"id": 0, "rating": 3}]
+        stock_client.call_action("merge", table=table.name, rows=rows, request_id="a")
 
-    def merge_values(ids, ratings, batch_row_count):
-        batches = pa.table({"id": ids, "rating": ratings}).to_batches(batch_row_count)
-        return table.merge(pa.Table.from_batches(batches), request_id="a")
-
-    with pytest.raises(pinrank.InvalidArgumentError, match="rating"):
-        merge_values([0, 1], [3, 4], 1)
+    with pytest.raises(pa.ArrowException, match="rating"):
+        merge_rating()
     table.add_columns({"rating": pa.int8()})
-    for ratings in [4, 3], pa.array([4, 3], pa.int8()):
-        with pytest.raises(pinrank.InvalidArgumentError, match="another attempt"):
-            merge_values([1, 0], ratings, 2)
-    assert merge_values([0, 1], [3, 5], 1).row_count == 1
+    with pytest.raises(pa.ArrowException, match="use a new request_id"):
+        merge_rating()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pinrank.InvalidArgumentError, reason="input above 32 MiB has no hash"
-)
-def test_corrected_large_write_reuses_its_request_id_after_add_columns(client, table_name):
-    table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
+def test_failed_source_leaves_the_request_id_to_its_repeat(table):
+    rows = create_rows([1], generate_vectors(1))
 
-    def merge_value(value):
-        rows = pa.table({"id": [0], "agency": [value * (33 << 20)]})
-        return table.merge(rows, request_id="a")
+    def generate_rows():
+        yield rows
+        raise OSError("the feed is unreachable")
 
-    with pytest.raises(pinrank.InvalidArgumentError, match="agency"):
-        merge_value("a")
-    table.add_columns({"agency": pa.string()})
-    assert merge_value("b").row_count == 1
+    with pytest.raises(OSError, match="unreachable"):
+        table.upsert(generate_rows(), request_id="a")
+    assert table.upsert(rows, request_id="a").row_count == 1

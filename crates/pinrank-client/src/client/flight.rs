@@ -9,7 +9,8 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
 use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{
-    Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, get_retry_safety,
+    Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety,
+    generate_request_id, get_retry_safety,
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::{PROGRESS_HEADER, convert_from_status};
@@ -195,10 +196,6 @@ fn convert_failure(status: Status, coordinator: &Coordinator, kind: CallKind<'_>
     kind.convert_lost_reply(
         error.with_context(format_args!("no reply from {}", coordinator.address)),
     )
-}
-
-pub(super) fn generate_request_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {

@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use parking_lot::Mutex;
-use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
+use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand, generate_request_id};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, get_pandas_type};
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use pinrank_rpc::grpc::PROGRESS_HEADER;
@@ -30,7 +30,7 @@ use tower::ServiceExt;
 
 use super::Client;
 use super::failover::CallKind;
-use super::flight::{decode_result, encode_json, generate_request_id, read_result};
+use super::flight::{decode_result, encode_json, read_result};
 use crate::batch_copy::compact_views;
 use crate::batch_size::{measure_rows, split_batch};
 

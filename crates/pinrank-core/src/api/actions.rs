@@ -24,6 +24,14 @@ pub const IMPORT_REQUEST_ID_PREFIX: &str = "pinrank-import/";
 /// The most `request_ids` of one [`ListImportRecords`] or [`ReleaseImportRecords`].
 pub const MAX_LISTED_REQUEST_IDS: usize = 1024;
 
+/// A request ID with this prefix belongs to one call, so its record needs no hash of the write.
+pub const GENERATED_REQUEST_ID_PREFIX: &str = "pinrank-call/";
+
+/// Returns a random request ID for the attempts of one call.
+pub fn generate_request_id() -> String {
+    format!("{GENERATED_REQUEST_ID_PREFIX}{}", crate::CommitId::generate())
+}
+
 /// What a token may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

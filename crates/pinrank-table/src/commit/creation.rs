@@ -1,5 +1,6 @@
 //! Creates a table. Nothing precedes version 1, so this write needs neither a rebase nor the queue.
 
+use std::iter::Empty;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -10,11 +11,9 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
-use super::idempotency::fence::{Refusal, convert_unfenced_error};
-use super::idempotency::request_log::{
-    Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown,
-};
-use super::idempotency::table_digest::TableDigest;
+use super::idempotency::fence::{Fence, convert_unfenced_error};
+use super::idempotency::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
+use super::idempotency::write_identity::WriteIdentity;
 use super::placement::SegmentPlacement;
 use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
@@ -40,7 +39,6 @@ impl TableWriter {
             tables: &self.context.tables,
             writer: self,
             name,
-            nullability: hash_nullability(&schema),
             request_id: RequestId::new(request_id)?,
             call_key: RequestKey::new_creation(name, call_id.unwrap_or_else(CommitId::generate)),
         };
@@ -58,7 +56,6 @@ impl TableWriter {
         let CreationRecords { tables, name, request_id, call_key, .. } = records;
         check_null_row_size(&schema)?;
         let mut fingerprint = hash_definition(&schema);
-        fingerprint += records.nullability;
         let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
         if let Some(record) = records.find_creation().await? {
             fingerprint += input.hash_remaining_rows().await?;
@@ -67,20 +64,18 @@ impl TableWriter {
         input.max_item_count = self.context.max_row_item_count;
         let upload = tables.storage().begin_upload().await?;
         let upload = upload.with_reference_grant(self.reference_grant.clone());
-        let staged = match (stage_rows(&upload, &mut input).await, input.get_complete_fingerprint())
-        {
-            (Err(error), Some(rows)) => {
-                fingerprint += rows;
-                return records.store_refusal(error, fingerprint).await;
+        let staged = match stage_rows(&upload, &mut input).await {
+            Err(error) if input.has_source_failed => return Err(error),
+            Err(error) => {
+                let rows = input.get_complete_fingerprint();
+                return records.store_refusal(error, rows.map(|rows| fingerprint + rows)).await;
             }
-            (staged, _) => staged?,
+            Ok(staged) => staged,
         };
         fingerprint += input.finish().await?.fingerprint;
-        let (fingerprint_key, scope) = (&self.fingerprint_key, records.format_scope());
-        let check =
-            fingerprint_key.check_inherited_fences(tables, name, scope, request_id, fingerprint);
-        if let Err(error) = check.await {
-            return records.store_refusal(error, fingerprint).await;
+        let fence = records.create_fence(Some(fingerprint));
+        if let Err(error) = fence.check_earlier_refusals(self).await {
+            return records.store_refusal(error, Some(fingerprint)).await;
         }
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
         let value_key = ValueKey::generate(&upload).await?;
@@ -99,7 +94,7 @@ impl TableWriter {
         if let Err(error) =
             preloader.check_capacity(table_id, &snapshot.schema, &[], &segments).await
         {
-            return records.store_refusal(error, fingerprint).await;
+            return records.store_refusal(error, Some(fingerprint)).await;
         }
         preloader
             .preload_segments(table_id, &snapshot.schema, &segments, Readiness::OneReplica)
@@ -111,19 +106,16 @@ impl TableWriter {
             row_count: snapshot.summary.row_count,
             ..Acknowledgment::default()
         };
-        let (digest, now_ms) =
-            (Some(TableDigest::new(&value_key, fingerprint)), tables.clock().now_ms());
-        let puts = [&RequestKey::new(table_id, request_id), call_key].map(|key| {
-            key.put_record(&acknowledgment, fingerprint_key, fingerprint, digest, now_ms)
-        });
-        let compares =
-            [&records.get_fence_key(fingerprint), call_key].map(RequestKey::compare_absent);
+        let identity = WriteIdentity::new(request_id, fingerprint, true, Some(&value_key));
+        let puts = [&RequestKey::new(table_id, request_id), call_key]
+            .map(|key| key.put_record(&acknowledgment, identity, tables.clock().now_ms()));
+        let compares = Vec::from_iter(fence.list_compares().chain([call_key.compare_absent()]));
         let ticket = upload.create_ticket();
         for ticket in creation.create_ticket().iter().chain([&ticket]) {
             tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
         }
         let transaction = Transaction::new(
-            [creation.compares(), ticket.compares(), compares.into()].concat(),
+            [creation.compares(), ticket.compares(), compares].concat(),
             [creation.operations(), ticket.operations(), puts.into()].concat(),
         );
         if tables.catalog().transact_idempotent(transaction).await?.succeeded {
@@ -133,7 +125,7 @@ impl TableWriter {
         }
         // An earlier attempt of the transaction may have succeeded, or could once the name is free.
         upload.discard().await.map_err(mark_outcome_unknown)?;
-        records.explain_failure(fingerprint).await
+        records.explain_failure(Some(fingerprint)).await
     }
 }
 
@@ -142,8 +134,6 @@ struct CreationRecords<'a> {
     tables: &'a Tables,
     writer: &'a TableWriter,
     name: &'a str,
-    /// The part of the fingerprint that the unkeyed ones of earlier releases lack.
-    nullability: Fingerprint,
     request_id: RequestId,
     call_key: RequestKey,
 }
@@ -172,19 +162,11 @@ impl CreationRecords<'_> {
         record: RequestRecord,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let mut compared = fingerprint;
-        if record.has_unkeyed_fingerprint() {
-            compared.legacy = compared.legacy.wrapping_sub(self.nullability.legacy);
-        }
+        let identity = record.get_identity();
         let (acknowledgment, tables) =
-            (record.acknowledge_repeat(self.writer, self.name, compared).await?, self.tables);
-        let put = self.call_key.put_record(
-            &acknowledgment,
-            &self.writer.fingerprint_key,
-            fingerprint,
-            None,
-            tables.clock().now_ms(),
-        );
+            (record.acknowledge_repeat(self.writer, self.name, fingerprint).await?, self.tables);
+        let now_ms = tables.clock().now_ms();
+        let put = self.call_key.put_record(&acknowledgment, identity, now_ms);
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
         tables.catalog().transact_idempotent(transaction).await.map_err(mark_outcome_unknown)?;
         Ok(acknowledgment)
@@ -195,61 +177,52 @@ impl CreationRecords<'_> {
     async fn store_refusal(
         &self,
         error: Error,
-        fingerprint: Fingerprint,
+        fingerprint: Option<Fingerprint>,
     ) -> Result<Acknowledgment> {
         if error.code != ErrorCode::InvalidArgument {
             return Err(error);
         }
-        let refusal = Annotation::Refusal(Refusal::new(error.code));
-        let put =
-            self.get_fence_key(fingerprint).put_annotation(refusal, self.tables.clock().now_ms());
         let compares =
             [Compare::absent(format_head_key(self.name)?), self.call_key.compare_absent()];
-        let result = self.tables.catalog().transact_idempotent(Transaction::new(compares, [put]));
-        if result.await?.succeeded { Err(error) } else { self.explain_failure(fingerprint).await }
+        let fence = self.create_fence(fingerprint);
+        match fence.store_refusal_if(self.tables, error.code, compares, None).await?.succeeded {
+            true => Err(error),
+            false => self.explain_failure(fingerprint).await,
+        }
     }
 
-    /// Returns the outcome of a create whose transaction has failed a comparison.
-    async fn explain_failure(&self, fingerprint: Fingerprint) -> Result<Acknowledgment> {
-        match self.find_creation().await {
-            Ok(Some(record)) => return self.acknowledge_repeat(record, fingerprint).await,
-            Err(error) if error.code == ErrorCode::AlreadyExists => return Err(error),
-            Err(error) => return Err(mark_outcome_unknown(error)),
-            Ok(None) => {}
-        }
-        Err(match self.get_fence_key(fingerprint).read_entry(self.tables.catalog()).await {
-            // Each refusal restarts the retention of the fence.
-            Ok(Some(_)) => {
-                let error = Refusal::new(ErrorCode::InvalidArgument).create_error();
-                return Box::pin(self.store_refusal(error, fingerprint)).await;
+    /// Returns the outcome of a create whose transaction has failed a comparison. `fingerprint` is
+    /// `None` if its rows were not read to their end.
+    async fn explain_failure(&self, fingerprint: Option<Fingerprint>) -> Result<Acknowledgment> {
+        match (self.find_creation().await, fingerprint) {
+            (Ok(Some(record)), Some(fingerprint)) => {
+                return self.acknowledge_repeat(record, fingerprint).await;
             }
-            Ok(None) => Error::commit_unknown(format!(
-                "table '{}' was dropped concurrently, or the upload expired; repeat the write",
+            (Err(error), _) if error.code == ErrorCode::AlreadyExists => return Err(error),
+            (Err(error), _) => return Err(mark_outcome_unknown(error)),
+            (Ok(_), _) => {}
+        }
+        Err(match self.create_fence(fingerprint).check_absent(self.tables.catalog()).await {
+            // Each refusal restarts the retention of the fence.
+            Err(refusal) if refusal.code == ErrorCode::InvalidArgument => {
+                return Box::pin(self.store_refusal(refusal, fingerprint)).await;
+            }
+            Err(error) => mark_outcome_unknown(error),
+            Ok(()) => Error::commit_unknown(format!(
+                "table '{}' was created or dropped concurrently, or the upload expired; repeat the \
+                 write",
                 self.name
             )),
-            Err(error) => mark_outcome_unknown(error),
         })
     }
 
-    fn get_fence_key(&self, fingerprint: Fingerprint) -> RequestKey {
-        let key = &self.writer.fingerprint_key;
-        key.format_fence_key(&self.format_scope(), &self.request_id, fingerprint)
-    }
-
-    fn format_scope(&self) -> String {
-        format!("create:{}", self.name)
+    fn create_fence(&self, fingerprint: Option<Fingerprint>) -> Fence {
+        let (scope, column_names) = (format!("create:{}", self.name), None::<Empty<_>>);
+        Fence::new(self.writer, scope, &self.request_id, fingerprint, column_names)
     }
 }
 
-fn hash_nullability(schema: &TableSchema) -> Fingerprint {
-    let mut fingerprint = Fingerprint::default();
-    for field in schema.arrow_schema().fields() {
-        fingerprint.add_parameter("nullable", &(field.name(), field.is_nullable()));
-    }
-    fingerprint
-}
-
-/// Hashes the rest of what `create_table` declares.
+/// Hashes what `create_table` declares.
 fn hash_definition(schema: &TableSchema) -> Fingerprint {
     let mut fingerprint = Fingerprint::default();
     fingerprint.add_parameter("metric", &schema.metric());
@@ -259,6 +232,7 @@ fn hash_definition(schema: &TableSchema) -> Fingerprint {
             schema.vector_column() == index,
             schema.blob_columns().contains(&index),
         ];
+        fingerprint.add_parameter("nullable", &(field.name(), field.is_nullable()));
         fingerprint.add_parameter("column", &(field.name(), field.data_type().to_string(), roles));
     }
     for name in schema.list_reference_columns() {

@@ -12,7 +12,7 @@ use pinrank_rpc::trace::{measure_phase, record_note};
 use tokio::time::sleep;
 
 use super::change::Change;
-use super::idempotency::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
+use super::idempotency::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::idempotency::request_log::{RequestState, mark_outcome_unknown};
 use super::queue::Outcome;
 use super::request::WriteRequest;
@@ -40,13 +40,13 @@ impl TableWriter {
         let mut result = self.commit_or_refuse(request, &mut may_commit_late).await;
         if let Err(error) = &result
             && needs_fence(error)
-            && let Some(fence) = Fence::for_request(&self.fingerprint_key, request)
+            && let Some(fence) = Fence::for_request(self, request)
         {
             let tables = &self.context.tables;
             // The records and fences under `table_id` are this write's only while it has the name.
             let refusal = async {
                 tables.read_selected_head(request.get_table()).await?;
-                fence.store_refusal(tables, error.code).await
+                fence.store_refusal(tables, error.code, &request.get_key()).await
             };
             match refusal.await {
                 Ok(None) => return result,
@@ -137,14 +137,14 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let (tables, first_snapshot) = (&self.context.tables, pin.snapshot());
         record_note(request.mutation.describe_rows());
-        if depends_on_state(request) {
-            let WriteRequest { table_name, table_id, request_id, fingerprint, .. } = &**request;
-            let (key, scope) = (&self.fingerprint_key, table_id.to_string());
-            key.check_inherited_fences(tables, table_name, scope, request_id, *fingerprint).await?;
+        let fence = Fence::for_request(self, request);
+        if let Some(fence) = &fence {
+            fence.check_earlier_refusals(self).await?;
         }
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =
             Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
+        change.fence = fence;
         let (mut snapshot, mut preloaded_files, mut stale_count) =
             (first_snapshot.clone(), HashSet::new(), 0);
         let mut permit = Permit::default();
@@ -199,7 +199,9 @@ impl TableWriter {
                         if let Some(record) = request.find_chunk_record() {
                             record.check_compares(tables.catalog()).await?;
                         }
-                        change.fences.check_fences(tables).await?;
+                        if let Some(fence) = &change.fence {
+                            fence.check_absent(tables.catalog()).await?;
+                        }
                     }
                 }
             }

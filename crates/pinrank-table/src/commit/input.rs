@@ -1,6 +1,5 @@
 //! Converts and uploads the rows of an upsert or a merge, on the node that receives them.
 
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
@@ -11,7 +10,6 @@ use pinrank_core::{ErrorCode, Result, TableSchema};
 use super::idempotency::fence::{Fence, convert_unfenced_error};
 use super::idempotency::replaced_schemas::read_covering_schema;
 use super::idempotency::request_log::{RequestId, RequestKey, mark_outcome_unknown};
-use super::idempotency::unconverted_rows::InputHasher;
 use super::request::{Input, WriteRequest};
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
@@ -23,6 +21,8 @@ use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 pub(super) enum InputKind {
     Upsert(Option<ImportChunk>),
     Merge,
+    /// Its stream converts the rows, so an error of that is a verdict on them.
+    UntypedMerge,
 }
 
 impl TableWriter {
@@ -54,7 +54,7 @@ impl TableWriter {
         column_names: Vec<String>,
         open_batches: impl FnOnce(Arc<TableSchema>) -> S,
     ) -> Result<Acknowledgment> {
-        self.commit_input(InputKind::Merge, write, &column_names.into(), open_batches).await
+        self.commit_input(InputKind::UntypedMerge, write, &column_names.into(), open_batches).await
     }
 
     pub(super) async fn commit_batches(
@@ -81,7 +81,7 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let (tables, base_version) = (&self.context.tables, write.base_version);
         let request_id = RequestId::new(write.request_id.clone())?;
-        let operation = if kind == InputKind::Merge { "merge" } else { "upsert" };
+        let operation = if let InputKind::Upsert(_) = kind { "upsert" } else { "merge" };
         // An import's record can outlast an erasure. Its key has only a hash of the random request
         // ID, without which its fingerprint confirms no guess of the values.
         let salt = request_id.is_from_import().then(|| request_id.clone());
@@ -118,68 +118,44 @@ impl TableWriter {
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
         drop(pin);
-        let hasher = InputHasher::default();
-        let mut batches = pin!(hasher.hash_batches(open_batches(schema.clone())));
+        let batches = open_batches(schema.clone());
         let mut reader =
-            InputReader::new(schema.clone(), Some(bars), tables.upload_budget(), &mut batches);
+            InputReader::new(schema.clone(), Some(bars), tables.upload_budget(), batches);
         reader.max_item_count = self.context.max_row_item_count;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
             InputKind::Upsert(_) => {
                 stage_rows(&upload, &mut reader).await.map(|all| segments = all)
             }
-            InputKind::Merge => stage_values(&upload, &mut reader).await.map(|all| values = all),
+            InputKind::Merge | InputKind::UntypedMerge => {
+                stage_values(&upload, &mut reader).await.map(|all| values = all)
+            }
         };
         if let Err(error) = staging {
-            if error.code == ErrorCode::InvalidArgument
-                && let Some(rows) = reader.get_complete_fingerprint()
-            {
-                let fingerprint = add_parameters(rows);
-                let fence = Fence::for_fingerprint(
-                    &self.fingerprint_key,
-                    table_id,
-                    &request_id,
-                    fingerprint,
-                );
-                if let Some(record) = fence.store_refusal(tables, error.code).await? {
+            // A client that ends its stream early repeats the write under the same request ID.
+            let is_verdict = !reader.has_source_failed || kind == InputKind::UntypedMerge;
+            if error.code == ErrorCode::InvalidArgument && is_verdict {
+                let fingerprint = reader.get_complete_fingerprint().map(add_parameters);
+                let names = column_names.get().map(|names| names.iter());
+                let fence = Fence::new(self, table_id.to_string(), &request_id, fingerprint, names);
+                if let Some(record) = fence.store_refusal(tables, error.code, &key).await? {
+                    // The rows are consumed, so only a repeat can compare them with a new record.
+                    let fingerprint = fingerprint.ok_or_else(|| mark_outcome_unknown(error))?;
                     let outcome = record.acknowledge_repeat(self, &write.table, fingerprint).await;
                     return key.make_refusal_final(tables, outcome).await;
-                }
-            }
-            if error.code == ErrorCode::InvalidArgument
-                && let Some(names) = column_names.get()
-            {
-                drop(reader);
-                hasher.read_remainder(batches).await;
-                let (key, rows) = (&self.fingerprint_key, hasher.get_hash());
-                let fence =
-                    Fence::for_input(key, table_id, &request_id, &schema, names.iter(), rows);
-                // The rows are consumed, so only a repeat can compare them with a new record.
-                if fence.store_refusal(tables, error.code).await?.is_some() {
-                    return Err(mark_outcome_unknown(error));
                 }
             }
             return Err(convert_unfenced_error(error));
         }
         let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
-        let (ticket, unconverted_rows) = (upload.create_ticket(), hasher.get_hash());
+        let ticket = upload.create_ticket();
         let mutation = Arc::new(match kind {
-            InputKind::Upsert(_) => Mutation::Upsert(Input {
-                schema,
-                columns,
-                chunks: segments,
-                barred_ids,
-                ticket,
-                unconverted_rows,
-            }),
-            InputKind::Merge => Mutation::Merge(Input {
-                schema,
-                columns,
-                chunks: values,
-                barred_ids,
-                ticket,
-                unconverted_rows,
-            }),
+            InputKind::Upsert(_) => {
+                Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
+            }
+            InputKind::Merge | InputKind::UntypedMerge => {
+                Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
+            }
         });
         self.route_request(WriteRequest {
             table_name: write.table,

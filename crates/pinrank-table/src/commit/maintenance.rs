@@ -36,7 +36,7 @@ impl TableWriter {
     /// request IDs. Never returns. Every coordinator runs it.
     pub async fn run_maintenance(&self) {
         let tables = &self.context.tables;
-        let fences = self.fingerprint_key.load_inherited_fences(tables.catalog());
+        let fences = self.previous_release.load_listing(tables.catalog());
         tokio::join!(
             async { log_failure("listing fences", None, fences.await) },
             self.supervise_tables(),

@@ -6,7 +6,6 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pinrank_catalog::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
 use pinrank_core::api::Acknowledgment;
@@ -20,7 +19,6 @@ use super::change::proposal::Proposal;
 use super::draft::Draft;
 use super::idempotency::replaced_schemas::keep_replaced_schema;
 use super::idempotency::request_log::RequestRecord;
-use super::idempotency::table_digest::TableDigest;
 use super::{Mutation, TableWriter, metrics};
 use crate::keys::format_head_key;
 use crate::selector::create_dropped_error;
@@ -310,15 +308,8 @@ impl TableQueue {
             members.iter_mut().zip(first_sequence..)
         {
             (acknowledgment.version, acknowledgment.sequence) = (version, sequence);
-            let (change, fingerprint_key) = (&submission.change, &self.writer.fingerprint_key);
-            let (key, snapshot) = (&change.request.get_key(), draft.current());
-            let create_identity = |fingerprint| async move {
-                let table_digest =
-                    TableDigest::with_cached_key(tables, snapshot, fingerprint).await;
-                key.create_identity(fingerprint_key, fingerprint, table_digest)
-            };
-            let identity = create_identity(change.request.fingerprint).await;
-            let map_order = OptionFuture::from(change.map_order.map(create_identity)).await;
+            let (change, key) = (&submission.change, submission.change.request.get_key());
+            let (identity, map_order) = change.create_identities(draft.current()).await;
             let record =
                 RequestRecord::new(acknowledgment, identity, map_order, tables.clock().now_ms());
             transaction.compares.push(key.compare_absent());

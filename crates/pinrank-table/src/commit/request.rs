@@ -7,9 +7,9 @@ use pinrank_core::api::{ColumnDefinition, ImportChunk};
 use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::idempotency::request_log::{RequestId, RequestKey};
-use super::idempotency::unconverted_rows::UnconvertedRows;
 use crate::TableSelector;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
@@ -78,7 +78,6 @@ pub(crate) struct Input<T> {
     /// The IDs whose rows were not uploaded because they were barred, ascending.
     pub barred_ids: Arc<[i64]>,
     pub ticket: UploadTicket,
-    pub unconverted_rows: Option<UnconvertedRows>,
 }
 
 /// What a write does to the version that it is applied to.
@@ -216,27 +215,30 @@ impl Mutation {
         }
     }
 
-    /// Hashes the parameters that the caller supplied. Rows are hashed as they are staged.
-    pub(super) fn hash_parameters(&self) -> Fingerprint {
-        if let Self::Update { selection, values_json } = self
-            && let Ok(mut values) = serde_json::from_str::<serde_json::Value>(values_json)
-        {
-            // Only the hash is sorted: a map column stores its entries in the given order.
-            values.sort_all_objects();
-            let (selection, values_json) = (selection.clone(), values.to_string());
-            return Self::Update { selection, values_json }.hash_parameters_in_order();
+    /// Returns whether the caller supplied values of rows, as new ones or in a predicate.
+    pub(super) fn has_values(&self) -> bool {
+        match self {
+            Self::Upsert(_) | Self::Merge(_) | Self::Update { .. } => true,
+            Self::Delete { selection } => selection.filter.is_some(),
+            _ => false,
         }
-        self.hash_parameters_in_order()
     }
 
-    /// Like [`Self::hash_parameters`], but depends on the order of the fields within a value.
-    pub(super) fn hash_parameters_in_order(&self) -> Fingerprint {
+    /// Hashes the parameters that the caller supplied. Rows are hashed as they are staged.
+    pub(super) fn hash_parameters(&self) -> Fingerprint {
         let mut fingerprint = Fingerprint::default();
         if let Self::Update { selection, .. } | Self::Delete { selection } = self {
             fingerprint.add_parameter("rows", &(&selection.ids, &selection.filter));
         }
         match self {
-            Self::Update { values_json, .. } => fingerprint.add_parameter("values", values_json),
+            Self::Update { values_json, .. } => {
+                // Only the hash is sorted: a map column stores its entries in the given order.
+                let sorted_json = serde_json::from_str(values_json).map(|mut values: Value| {
+                    values.sort_all_objects();
+                    values.to_string()
+                });
+                fingerprint.add_parameter("values", sorted_json.as_ref().unwrap_or(values_json));
+            }
             Self::TakeDown { ids, reason, is_erasure } => fingerprint
                 .add_parameter(if *is_erasure { "erasure" } else { "bars" }, &(ids, reason)),
             Self::LiftTakedown { ids } => fingerprint.add_parameter("ids", ids),

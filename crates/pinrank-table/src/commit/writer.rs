@@ -8,7 +8,7 @@ use pinrank_catalog::Membership;
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, ErrorCode, Result, TableId};
+use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::{ReferenceGrant, RpcClient, Secret};
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::change::Change;
 use super::change::id_lookup::RecentSegments;
 use super::forwarded_rows::ForwardedRows;
-use super::idempotency::fingerprint_key::FingerprintKey;
+use super::idempotency::previous_release::PreviousRelease;
 use super::idempotency::request_log::{RequestId, RequestKey};
 use super::placement::PendingSegments;
 use super::queue::CommitQueues;
@@ -39,7 +39,7 @@ pub struct WriterContext {
     pub membership: Membership,
     /// Forwards writes to that coordinator.
     pub rpc_client: RpcClient,
-    /// Keys the hashes of writes that the catalog stores.
+    /// Keys the hashes of writes that release 0.2.0 has stored.
     pub secret: Secret,
     /// Finds and reads the rows that writes affect.
     pub row_source: Arc<dyn RowSource>,
@@ -64,7 +64,7 @@ pub struct TableWriter {
 /// What the clones of a [`TableWriter`] share.
 pub struct WriterState {
     pub(crate) context: WriterContext,
-    pub(super) fingerprint_key: FingerprintKey,
+    pub(super) previous_release: PreviousRelease,
     pub(super) forwarded_rows: ForwardedRows,
     pub(super) queues: CommitQueues,
     pub(super) admissions: SharedValues<TableId, TableAdmission>,
@@ -91,7 +91,7 @@ impl TableWriter {
     /// Creates a writer, without I/O. Its rows may reference no object.
     pub fn new(context: WriterContext) -> Self {
         let state = Arc::new(WriterState {
-            fingerprint_key: FingerprintKey::new(context.secret.clone()),
+            previous_release: PreviousRelease::new(context.secret.clone()),
             forwarded_rows: ForwardedRows::new(context.max_forwarded_row_count),
             context,
             queues: CommitQueues::default(),
@@ -123,19 +123,7 @@ impl TableWriter {
         if dry_run {
             return self.count_matches(write, selection, Some(&values_json)).await;
         }
-        let mutation = Mutation::Update { selection, values_json };
-        let unsorted_fingerprint = complete_fingerprint(
-            mutation.hash_parameters_in_order(),
-            mutation.get_name(),
-            base_version,
-        );
-        match self.commit_write(write.clone(), mutation).await {
-            // The records of earlier releases depend on the order of a struct's fields.
-            Err(refusal) if refusal.code == ErrorCode::AlreadyExists => {
-                self.find_acknowledgment(write, unsorted_fingerprint).await?.ok_or(refusal)
-            }
-            outcome => outcome,
-        }
+        self.commit_write(write, Mutation::Update { selection, values_json }).await
     }
 
     /// Deletes the selected rows.
@@ -169,35 +157,6 @@ impl TableWriter {
         }
         self.commit_write(write, Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure })
             .await
-    }
-
-    /// Returns the acknowledgment of a takedown without an erasure, if it has `request_id`.
-    pub(crate) async fn find_takedown(
-        &self,
-        TakeDown { table, ids, reason, request_id, base_version, table_id }: TakeDown,
-    ) -> Result<Option<Acknowledgment>> {
-        let mutation = Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure: false };
-        let fingerprint =
-            complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
-        self.find_acknowledgment(
-            WriteRows { table, request_id, base_version, table_id },
-            fingerprint,
-        )
-        .await
-    }
-
-    /// Returns the acknowledgment under the request ID of `write`, if its record has `fingerprint`.
-    async fn find_acknowledgment(
-        &self,
-        write: WriteRows,
-        fingerprint: Fingerprint,
-    ) -> Result<Option<Acknowledgment>> {
-        let (tables, table) =
-            (&self.context.tables, TableSelector { name: &write.table, table_id: write.table_id });
-        let table_id = tables.read_selected_head(table).await?.table_id;
-        let key = RequestKey::new(table_id, &RequestId::new(write.request_id)?);
-        let Some(record) = key.read_record(tables.catalog()).await? else { return Ok(None) };
-        Ok(record.acknowledge_repeat(self, &write.table, fingerprint).await.ok())
     }
 
     /// Lets barred IDs have rows again, unless the table's ID is not `table_id`. It restores no row.

@@ -2,8 +2,8 @@
 
 use chrono::{TimeDelta, Utc};
 use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
-use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus, TakeDown};
-use pinrank_core::{Error, ErrorCode, Result, TableId};
+use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown};
+use pinrank_core::{Error, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::format_head_key;
@@ -128,29 +128,12 @@ impl TableWriter {
             base_version: None,
             table_id: Some(table_id),
         };
+        let acknowledgment = self.commit_takedown(takedown, true).await?;
         // A repeat has the same acknowledgment, and so finds the record of the first attempt.
-        let derive_erasure_id = |acknowledgment: &Acknowledgment| {
-            let mut hasher = hasher.clone();
-            hasher.update(&table_id.0).update(&acknowledgment.version.to_le_bytes());
-            hasher.update(&acknowledgment.sequence.to_le_bytes());
-            hasher.finalize().to_hex()[..ID_DIGIT_COUNT].to_owned()
-        };
-        let acknowledgment = match self.commit_takedown(takedown.clone(), true).await {
-            // Under log format version 2, an erasure had the fingerprint of a plain takedown. Only
-            // the erasure's record distinguishes the two.
-            Err(refusal) if refusal.code == ErrorCode::AlreadyExists => {
-                let Some(recorded) = self.find_takedown(takedown).await? else {
-                    return Err(refusal);
-                };
-                return match tables.describe_erasure(&table, &derive_erasure_id(&recorded)).await {
-                    Err(error) if error.code == ErrorCode::NotFound => Err(refusal),
-                    outcome => outcome,
-                };
-            }
-            outcome => outcome?,
-        };
+        hasher.update(&table_id.0).update(&acknowledgment.version.to_le_bytes());
+        hasher.update(&acknowledgment.sequence.to_le_bytes());
         let status = ErasureStatus {
-            erasure_id: derive_erasure_id(&acknowledgment),
+            erasure_id: hasher.finalize().to_hex()[..ID_DIGIT_COUNT].to_owned(),
             table,
             table_id,
             version: acknowledgment.version,

@@ -49,6 +49,8 @@ pub(crate) struct InputReader<'a> {
     barred_ids: Vec<i64>,
     fingerprint: Fingerprint,
     pub(super) has_ended: bool,
+    /// Whether the stream has yielded an error, which is no verdict on its rows.
+    pub has_source_failed: bool,
 }
 
 /// What is known about the input once all of it is read.
@@ -83,6 +85,7 @@ impl<'a> InputReader<'a> {
             barred_ids,
             fingerprint,
             has_ended,
+            has_source_failed: false,
         }
     }
 
@@ -118,7 +121,9 @@ impl<'a> InputReader<'a> {
         let received = match &mut self.received {
             Some(received) => received,
             None => {
-                let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
+                let batch = self.batches.try_next().await;
+                self.has_source_failed = batch.is_err();
+                let Some(batch) = batch? else { return Ok(None) };
                 self.received.insert(ReceivedBatch::new(&self.schema, batch, fills_columns)?)
             }
         };

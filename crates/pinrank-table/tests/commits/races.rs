@@ -170,8 +170,7 @@ async fn a_paused_write_does_not_commit_after_its_repeat_is_refused_as_expired()
         assert_eq!(refusal.code, ErrorCode::SnapshotExpired);
         assert_eq!(paused.await.unwrap_err().code, ErrorCode::SnapshotExpired);
         assert_eq!(cluster.read_head_rows().await, expected);
-        // The request ID stays free for a corrected request.
-        other_node.try_commit(&Write::Restore(9), Some("repeated")).await.unwrap();
+        other_node.try_commit(&Write::Restore(9), Some("corrected")).await.unwrap();
     }
 }
 

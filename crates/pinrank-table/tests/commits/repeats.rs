@@ -72,14 +72,18 @@ async fn a_delayed_attempt_does_not_commit_after_its_repeat_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_values_can_be_corrected_but_do_not_commit_in_another_type() {
+async fn a_refusal_spends_its_request_id_but_a_failed_stream_does_not() {
     let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     node.commit(add_note("Int8")).await;
     for request_id in ["corrected", "delayed"] {
         let refusal = node.try_commit(&merge_note(Some(300)), Some(request_id)).await;
         assert_eq!(refusal.unwrap_err().code, ErrorCode::InvalidArgument);
     }
-    node.try_commit(&merge_note(Some(3)), Some("corrected")).await.unwrap();
+    let correction = node.try_commit(&merge_note(Some(3)), Some("corrected")).await;
+    assert!(correction.unwrap_err().message.contains("use a new request_id"));
+    let truncated = stream::iter([Err(Error::invalid_argument("the stream ended early"))]);
+    node.writer.merge(create_command(Some("truncated")), truncated).await.unwrap_err();
+    node.try_commit(&merge_note(Some(3)), Some("truncated")).await.unwrap();
     node.commit(Write::Restore(1)).await;
     node.commit(add_note("Int64")).await;
     let delayed = node.try_commit(&merge_note(Some(300)), Some("delayed")).await;

@@ -1,19 +1,18 @@
 //! Catalog records of earlier releases that outlive an upgrade. The clock is paused.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::Int64Type;
 use futures::stream;
 use pinrank_catalog::{encode_value, encode_versioned_value};
-use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
+use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus, generate_request_id};
 use pinrank_core::{ErrorCode, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Node, TABLE, create_command, create_rows, select_ids};
-use crate::model::Write;
+use crate::model::{Selector, Write};
 
 fn create_erasure(id: i64, request_id: &str) -> Erase {
     let (table, reason) = (TABLE.to_owned(), "court order".to_owned());
@@ -60,15 +59,11 @@ async fn no_restore_brings_back_the_row_of_an_unmarked_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_finds_an_unmarked_erasure_but_not_a_plain_takedown() {
-    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let status = start_unmarked_erasure(&cluster, &node, 1).await;
-    assert_eq!(node.writer.start_erasure(create_erasure(1, "unmarked"), None).await, Ok(status));
+async fn an_erasure_is_no_repeat_of_a_plain_takedown() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     node.try_commit(&Write::TakeDown(vec![2]), Some("plain")).await.unwrap();
-    for request_id in ["plain", "unmarked"] {
-        let outcome = node.writer.start_erasure(create_erasure(2, request_id), None).await;
-        assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
-    }
+    let outcome = node.writer.start_erasure(create_erasure(2, "plain"), None).await;
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
 }
 
 #[tokio::test(start_paused = true)]
@@ -85,21 +80,6 @@ async fn a_request_id_of_format_version_1_acknowledges_and_applies_no_write() {
     assert_eq!(cluster.get_head().await.id.version, 1);
 }
 
-/// A known issue: different writes leave equal records of format version 1, and equal tables.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeat was not recognized")]
-async fn a_repeat_of_a_write_of_format_version_1_is_acknowledged() {
-    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let write = Write::Delete(select_ids([1]));
-    let first = node.try_commit(&write, Some("old")).await.unwrap();
-    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
-    let record = (first.version, first.sequence, first.row_count, cluster.tables.clock().now_ms());
-    cluster.catalog.put(&key, encode_versioned_value(1, &record)).await.unwrap();
-    let repeat = node.try_commit(&write, Some("old")).await.map_err(|error| error.code);
-    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
-    assert_eq!(repeat, Ok(first));
-}
-
 /// Returns the unkeyed fingerprint of a restore of `version`.
 fn hash_restore(version: u64) -> u64 {
     let parameters = [
@@ -111,7 +91,7 @@ fn hash_restore(version: u64) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn records_and_fences_with_unkeyed_fingerprints_hold() {
+async fn records_and_fences_with_unkeyed_fingerprints_stop_every_write() {
     let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let (table_id, now_ms) =
         (cluster.get_head().await.id.table_id, cluster.tables.clock().now_ms());
@@ -124,10 +104,11 @@ async fn records_and_fences_with_unkeyed_fingerprints_hold() {
 
     let (node, update) = (cluster.add_node(0).await, Write::SetLabel(select_ids([1]), 1));
     for (write, request_id, expected) in [
-        (&Write::Restore(1), "old", Ok(7)),
-        (&update, "old", Err(ErrorCode::AlreadyExists)),
+        (&Write::Restore(1), "old", Err(ErrorCode::CommitUnknown)),
+        (&update, "old", Err(ErrorCode::CommitUnknown)),
         (&Write::Restore(1), "a/b", Err(ErrorCode::SnapshotExpired)),
-        (&update, "a/b", Ok(2)),
+        (&update, "a/b", Err(ErrorCode::SnapshotExpired)),
+        (&update, "a/c", Ok(2)),
     ] {
         let outcome = node.try_commit(write, Some(request_id)).await;
         assert_eq!(outcome.map(|commit| commit.version).map_err(|error| error.code), expected);
@@ -165,18 +146,11 @@ async fn merge_after_legacy_record(year: Option<i64>) -> Result<u32, ErrorCode> 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_record_with_the_legacy_hashes_of_its_values_holds() {
-    assert_eq!(merge_after_legacy_record(None).await, Ok(9));
-    assert_eq!(merge_after_legacy_record(Some(1)).await, Err(ErrorCode::AlreadyExists));
-}
-
-/// A known issue: both writes left the same record.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "another write was acknowledged")]
-async fn a_record_with_legacy_hashes_distinguishes_a_null_item_from_zero() {
-    let outcome = merge_after_legacy_record(Some(0)).await;
-    assert_ne!(outcome, Ok(9), "another write was acknowledged");
-    assert_eq!(outcome, Err(ErrorCode::AlreadyExists));
+async fn a_record_with_legacy_hashes_acknowledges_no_write() {
+    // The first two had the same hash.
+    for year in [None, Some(0), Some(1)] {
+        assert_eq!(merge_after_legacy_record(year).await, Err(ErrorCode::CommitUnknown));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -225,53 +199,53 @@ async fn another_write_is_refused_after_the_secret_is_replaced() {
     }
 }
 
+/// Whatever a node with the cluster's secret can recognize, so can the holder of etcd's files.
 #[tokio::test(start_paused = true)]
-async fn a_corrected_write_reuses_its_request_id_after_the_secret_is_replaced() {
-    let [refused, corrected] = send_across_secrets(Write::Restore(2), Write::Restore(1)).await;
-    refused.unwrap_err();
-    corrected.unwrap();
-}
-
-/// A known issue, but a node that recognized the repeat could also confirm a guess of erased values.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeat was not recognized")]
-async fn a_repeat_is_acknowledged_after_an_erasure_and_a_replaced_secret() {
-    let (mut cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+async fn no_guess_of_an_erased_write_is_confirmed() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let (node, _router) = cluster.add_coordinator(0).await;
-    let write = Write::Upsert(create_rows([1], 1));
-    let first = node.try_commit(&write, Some("a")).await.unwrap();
-    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
-    let new_node = cluster.add_node(0).await;
-    assert_eq!(new_node.try_commit(&write, Some("a")).await, Ok(first.clone()));
+    let create_writes = |label| {
+        let update = Write::SetLabel(select_ids([1]), label);
+        [Write::Upsert(create_rows([1], label)), update, Write::Delete(Selector::Label(label + 5))]
+    };
+    for (index, write) in create_writes(1).iter().enumerate() {
+        let first = node.try_commit(write, Some(&index.to_string())).await;
+        assert_eq!(node.try_commit(write, Some(&index.to_string())).await, Ok(first.unwrap()));
+    }
+    let (upsert, generated_id) = (Write::Upsert(create_rows([2], 1)), generate_request_id());
+    let requests = [(upsert, &*generated_id), (Write::Delete(select_ids([0])), "only IDs")];
+    let mut outcomes = Vec::new();
+    for (write, request_id) in &requests {
+        outcomes.push(node.try_commit(write, Some(request_id)).await.unwrap());
+    }
     node.writer.start_erasure(create_erasure(1, "erasure"), None).await.unwrap();
     timeout(Duration::from_secs(120), node.writer.run_maintenance()).await.unwrap_err();
-    let repeat = new_node.try_commit(&write, Some("a")).await.map_err(|error| error.code);
-    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
-    assert_eq!(repeat, Ok(first));
+
+    let new_node = cluster.add_node(0).await;
+    for label in [1, 2] {
+        for (index, guess) in create_writes(label).iter().enumerate() {
+            let outcome = new_node.try_commit(guess, Some(&index.to_string())).await;
+            assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown, "{guess:?}");
+        }
+    }
+    let other_kind = new_node.try_commit(&Write::TakeDown(vec![2]), Some("0")).await;
+    assert_eq!(other_kind.unwrap_err().code, ErrorCode::AlreadyExists);
+    for ((write, request_id), expected) in requests.iter().zip(outcomes) {
+        assert_eq!(new_node.try_commit(write, Some(request_id)).await, Ok(expected));
+    }
 }
 
-/// A known issue: a refused create has no value key, so its fence matches every fingerprint.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another attempt with this request_id was refused")]
-async fn a_corrected_create_reuses_its_request_id_after_the_secret_is_replaced() {
-    let mut cluster = Cluster::start().await;
-    let node = cluster.add_node(0).await;
-    node.source.is_full.store(true, Ordering::Relaxed);
-    node.create_table(&create_rows(0..3, 0), Some("a")).await.unwrap_err();
-    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
-    cluster.add_node(0).await.create_table(&create_rows(0..1, 0), Some("a")).await.unwrap();
-}
-
-/// A known issue: a takedown does not wait for the value key, so only the secret keys its record.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeat was not recognized")]
-async fn a_repeat_of_a_write_without_a_cached_value_key_is_acknowledged_after_a_replaced_secret() {
-    let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let write = Write::TakeDown(vec![1]);
-    let first = node.try_commit(&write, Some("a")).await.unwrap();
-    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
-    let repeat = cluster.add_node(0).await.try_commit(&write, Some("a")).await;
-    let repeat = repeat.map_err(|error| error.code);
-    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
-    assert_eq!(repeat, Ok(first));
+async fn the_fence_of_a_refused_write_does_not_depend_on_its_values() {
+    let mut fence_keys = Vec::new();
+    for label in [1, 2] {
+        let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+        let write = Write::BasedOn(9, Box::new(Write::Upsert(create_rows([1], label))));
+        node.try_commit(&write, Some("refused")).await.unwrap_err();
+        let table_id = cluster.get_head().await.id.table_id.to_string();
+        let entries = cluster.catalog.list("requests/").await.unwrap().entries.into_iter();
+        let keys = entries.map(|entry| entry.key.replace(&table_id, "T"));
+        fence_keys.extend(keys.filter(|key| key.ends_with("/refused")));
+    }
+    assert_eq!(fence_keys, ["requests/refusals/T/refused"; 2]);
 }

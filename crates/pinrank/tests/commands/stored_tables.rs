@@ -82,16 +82,17 @@ fn check_rows(shell: &Shell, options: &str, ids: &[i64], has_credit: bool) {
     }
 }
 
-fn check_history(shell: &Shell, has_takedown: bool) {
+fn check_history(shell: &Shell, format_version: u32) {
+    let has_takedown = format_version >= 2;
     let takedowns = shell.read_result("list-takedowns photos").to_string();
     assert_eq!(takedowns.contains("expired"), has_takedown, "{takedowns}");
     check_rows(shell, "", &[8, 7, 6, 4, 3, 1, 0], true);
     let leases = shell.read_result("lease list photos");
     let lease = leases["leases"][0]["lease"].as_str().unwrap();
     check_rows(shell, &format!("--lease {lease}"), &[7, 6, 4, 3, 1, 0], false);
-    match has_takedown {
+    match format_version >= 5 {
         true => assert_eq!(shell.read_result(DELETE)["row_count"], 2, "the first acknowledgment"),
-        // A request record of format 1 cannot tell a repeat from another write.
+        // A request record before format 5 cannot tell a repeat from another write.
         false => shell.assert_failure(DELETE, "was acknowledged at version"),
     }
     assert_eq!(shell.read_result("token list")["tokens"][0]["name"], "editors");
@@ -135,7 +136,8 @@ async fn every_fixture_opens_with_all_its_rows() {
             let shell = Shell::without_cluster();
             shell.write_file("data/secret", SECRET);
             copy_stored_files(&fixture.join(variant), &shell.get_path("data"));
-            check_history(&shell.start_cluster(1, options).await, !fixture.ends_with("format-1"));
+            let (_, version) = fixture.to_str().unwrap().rsplit_once("format-").unwrap();
+            check_history(&shell.start_cluster(1, options).await, version.parse().unwrap());
         }
     }
 }

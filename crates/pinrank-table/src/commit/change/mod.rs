@@ -19,6 +19,7 @@ use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 
 use self::barred::BarredIds;
 use self::base_version::{BaseVersion, RowSet, add_missing_columns};
@@ -28,7 +29,8 @@ use self::part::{Part, WriteFiles};
 use self::proposal::Proposal;
 use self::restoration::Restoration;
 use self::value_key::WriteKey;
-use crate::commit::idempotency::fence::FenceConditions;
+use crate::commit::idempotency::fence::Fence;
+use crate::commit::idempotency::write_identity::{WriteIdentity, needs_value_key};
 use crate::commit::placement::SegmentPlacement;
 use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
@@ -39,6 +41,9 @@ use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;
 use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
 
+/// A delete must commit without a worker, so it waits only this long for the value key.
+const DELETE_KEY_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// A write that has been prepared on a committed snapshot. After a successful [`Self::rebase`], its
 /// proposal has exactly the effect of executing it on that snapshot, whatever it has seen before.
 pub(super) struct Change {
@@ -46,7 +51,7 @@ pub(super) struct Change {
     pub request: Arc<WriteRequest>,
     /// The schema that everything below was derived from.
     schema: Arc<TableSchema>,
-    pub map_order: Option<Fingerprint>,
+    map_order: Option<Fingerprint>,
     files: WriteFiles,
     parts: Vec<Part>,
     placement: SegmentPlacement,
@@ -56,8 +61,9 @@ pub(super) struct Change {
     equal_rows: Option<RowSet>,
     has_compared_values: bool,
     edit: TableEdit,
-    pub fences: FenceConditions,
-    /// Set if the write has inline values, or replaces the key.
+    /// What the commit compares, unless no state refuses the write.
+    pub fence: Option<Fence>,
+    /// Set if the write has inline values, replaces the key, or needs it for its request record.
     key: Option<WriteKey>,
     large_value_permit: Option<OwnedSemaphorePermit>,
 }
@@ -114,6 +120,14 @@ impl Change {
         };
         let key = match *request.mutation {
             Mutation::ReplaceValueKey => Some(WriteKey::generate(&files).await?),
+            Mutation::Delete { .. }
+                if needs_value_key(request)
+                    && let Some(file) = snapshot.value_key =>
+            {
+                // This only fills the cache.
+                timeout(DELETE_KEY_TIMEOUT, context.tables.patch_files().read_key(file)).await.ok();
+                None
+            }
             _ => None,
         };
         let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
@@ -124,7 +138,6 @@ impl Change {
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
             _ => {}
         }
-        let fences = FenceConditions::new(&writer.fingerprint_key, request);
         let placement =
             SegmentPlacement::new(writer.pending_segments.get_or_create(request.table_id));
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
@@ -141,7 +154,7 @@ impl Change {
             equal_rows: None,
             has_compared_values: false,
             edit,
-            fences,
+            fence: None,
             key,
             large_value_permit,
         };
@@ -271,7 +284,8 @@ impl Change {
         }
         if let Some(key) = &self.key {
             let has_rows = proposal.acknowledgment.row_count > 0 && self.equal_rows.is_none();
-            key.propose(has_rows || matches!(mutation, Mutation::ReplaceValueKey), &mut proposal);
+            let is_required = matches!(mutation, Mutation::ReplaceValueKey) || self.waits_for_key();
+            key.propose(has_rows || is_required, &mut proposal);
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
         let mut change_bars = |ids: &[i64], bar| {
@@ -316,7 +330,7 @@ impl Change {
     /// Returns what the write requires of the catalog, besides the head.
     pub fn list_preconditions(&self) -> Vec<Compare> {
         let mut compares = self.list_upload_compares();
-        compares.extend(self.fences.list_compares());
+        compares.extend(self.fence.iter().flat_map(Fence::list_compares));
         compares.extend(
             self.request.find_chunk_record().iter().flat_map(|record| record.list_compares()),
         );
@@ -396,8 +410,32 @@ impl Change {
     fn has_usable_key(&self, snapshot: &Snapshot) -> bool {
         match &self.key {
             Some(key) => key.is_usable(snapshot),
-            None => !self.parts.iter().any(Part::has_inline_values),
+            None => !self.waits_for_key() && !self.parts.iter().any(Part::has_inline_values),
         }
+    }
+
+    /// The record of a delete uses the key only if that is cached.
+    fn waits_for_key(&self) -> bool {
+        needs_value_key(&self.request) && !matches!(*self.request.mutation, Mutation::Delete { .. })
+    }
+
+    /// Returns what the request record keeps of the write, and of the order of its maps.
+    pub async fn create_identities(
+        &self,
+        snapshot: &Snapshot,
+    ) -> (WriteIdentity, Option<WriteIdentity>) {
+        let WriteRequest { request_id, mutation, fingerprint, .. } = &*self.request;
+        let key = match (&self.key, snapshot.value_key) {
+            (Some(key), _) => Some(key.key.clone()),
+            (None, Some(file)) if needs_value_key(&self.request) => {
+                self.writer.context.tables.patch_files().find_cached_key(file.id).await
+            }
+            _ => None,
+        };
+        let create_identity = |fingerprint| {
+            WriteIdentity::new(request_id, fingerprint, mutation.has_values(), key.as_ref())
+        };
+        (create_identity(*fingerprint), self.map_order.map(create_identity))
     }
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.

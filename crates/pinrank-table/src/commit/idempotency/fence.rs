@@ -2,23 +2,21 @@
 //!
 //! A refusal depends on the table's state, which can change back, and an earlier attempt of the
 //! write can arrive at any later time. So the refusal is stored as a fence before it is returned,
-//! and the transaction of every attempt compares its fences.
+//! and the transaction of every attempt compares it. A fence holds no hash of the write, so it
+//! refuses every write with its request ID that a state of the table could refuse.
 
-use pinrank_catalog::{Compare, KeyValue, Transaction};
-use pinrank_core::{Error, ErrorCode, Result, TableId, TableSchema};
+use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Transaction, TransactionResult};
+use pinrank_core::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
-use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord};
-use super::table_digest::TableDigest;
-use super::unconverted_rows::UnconvertedRows;
 use crate::Tables;
-use crate::commit::Mutation;
 use crate::commit::request::{Input, Selection, WriteRequest};
+use crate::commit::{Mutation, TableWriter};
 use crate::fingerprint::Fingerprint;
 
-/// Bounds the size of the fence of one request ID's input.
-const MAX_HASHED_REFUSAL_COUNT: usize = 64;
+/// Followed by the scope and the request ID.
+const FENCE_PREFIX: &str = "requests/refusals/";
 
 /// Returns whether `error` is a verdict on the write. Other errors describe only one attempt.
 pub(in crate::commit) fn needs_fence(error: &Error) -> bool {
@@ -49,58 +47,31 @@ pub(in crate::commit) fn convert_unfenced_error(error: Error) -> Error {
 #[derive(Serialize, Deserialize)]
 pub(in crate::commit) struct Refusal {
     code: ErrorCode,
-    /// Set by earlier releases, in place of [`InputRefusal::column_types`].
+    /// Only earlier releases set it.
     column_types: Option<u64>,
 }
 
 impl Refusal {
-    /// Returns a refusal that does not depend on column types.
     pub fn new(code: ErrorCode) -> Self {
         Self { code, column_types: None }
     }
 
-    pub fn decode(entry: &KeyValue) -> Result<Self> {
+    fn decode(entry: &KeyValue) -> Result<Self> {
         Ok(match Annotation::decode(entry)? {
             Some((Annotation::Refusal(refusal) | Annotation::SignedRefusal(refusal, _), _)) => {
                 refusal
             }
+            Some(_) => Self::new(ErrorCode::InvalidArgument),
             // Format version 2 stored a request record, and only for this code.
-            _ => Self::new(ErrorCode::SnapshotExpired),
+            None => Self::new(ErrorCode::SnapshotExpired),
         })
     }
 
     /// Returns the error of a later attempt.
-    pub fn create_error(&self) -> Error {
+    fn create_error(&self) -> Error {
         let message = "another attempt with this request_id was refused, so nothing was \
-                       committed; to try again, use a new request_id";
+                       committed; to repeat or correct the write, use a new request_id";
         Error { code: self.code, message: message.to_owned() }
-    }
-}
-
-/// Input that the table's columns refused, or that is compared with such input.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::commit) struct InputRefusal {
-    /// The types that the table gave the input's columns.
-    column_types: Option<u64>,
-    /// The types and the values of its [`UnconvertedRows`].
-    rows: Option<(u64, KeyedFingerprint)>,
-}
-
-impl InputRefusal {
-    fn decode_all(entry: &KeyValue) -> Result<Vec<Self>> {
-        Ok(match Annotation::decode(entry)? {
-            Some((Annotation::InputRefusals(refusals), _)) => refusals,
-            _ => vec![Self { column_types: Refusal::decode(entry)?.column_types, rows: None }],
-        })
-    }
-
-    /// Returns whether this input, which has passed its conversion, is certainly not the `refused`
-    /// one. Conversion to equal types has an equal outcome.
-    fn corrects(&self, refused: &Self) -> bool {
-        self.column_types == refused.column_types
-            || self.rows.zip(refused.rows).is_some_and(|((types, values), refused)| {
-                types == refused.0 && values.is_equal(refused.1) == Some(false)
-            })
     }
 }
 
@@ -119,147 +90,101 @@ pub(in crate::commit) fn depends_on_state(request: &WriteRequest) -> bool {
     !is_unconditional || request.base_version.is_some()
 }
 
-/// Identifies some of the writes with one request ID. The others may still use that ID.
+/// The keys that refuse one request ID.
 pub(in crate::commit) struct Fence {
-    request_key: RequestKey,
-    key: RequestKey,
-    /// Set if `key` identifies the write only by its column names.
-    input: Option<InputRefusal>,
-    /// Set otherwise.
-    fingerprint: Option<(TableId, Fingerprint)>,
+    /// Identifies the table, and has no slash.
+    scope: String,
+    request_id: RequestId,
+    /// This release's key, and then those of the previous release.
+    keys: Vec<RequestKey>,
 }
 
 impl Fence {
-    /// Identifies the write with `request`'s fingerprint. It is `None` if no state refuses it.
-    pub fn for_request(key: &FingerprintKey, request: &WriteRequest) -> Option<Self> {
-        depends_on_state(request).then(|| {
-            Self::for_fingerprint(key, request.table_id, &request.request_id, request.fingerprint)
-        })
-    }
-
-    pub fn for_fingerprint(
-        key: &FingerprintKey,
-        table_id: TableId,
+    /// `fingerprint` and `column_names` describe the write to nodes of the previous release, as far
+    /// as it has been read.
+    pub fn new<'a>(
+        writer: &TableWriter,
+        scope: String,
         request_id: &RequestId,
-        fingerprint: Fingerprint,
+        fingerprint: Option<Fingerprint>,
+        column_names: Option<impl Iterator<Item = &'a String>>,
     ) -> Self {
-        Self {
-            request_key: RequestKey::new(table_id, request_id),
-            key: key.format_fence_key(&table_id.to_string(), request_id, fingerprint),
-            input: None,
-            fingerprint: Some((table_id, fingerprint)),
-        }
+        let (catalog, write) = (writer.context.tables.catalog(), (&*scope, request_id));
+        let mut keys = vec![RequestKey(format!("{FENCE_PREFIX}{scope}/{}", request_id.0))];
+        keys.extend(writer.previous_release.list_fence_keys(
+            catalog,
+            write,
+            fingerprint,
+            column_names,
+        ));
+        Self { scope, request_id: request_id.clone(), keys }
     }
 
-    /// Identifies input by its `column_names`, since rows that `schema` refuses have no fingerprint.
-    pub fn for_input<'a>(
-        key: &FingerprintKey,
-        table_id: TableId,
-        request_id: &RequestId,
-        schema: &TableSchema,
-        column_names: impl Iterator<Item = &'a String>,
-        rows: Option<UnconvertedRows>,
-    ) -> Self {
-        let (mut names, mut types) = (Fingerprint::default(), Fingerprint::default());
-        for name in column_names {
-            let field = schema.arrow_schema().field_with_name(name).ok();
-            names.add_parameter("column", name);
-            types.add_parameter(name, &field.map(|field| field.data_type().to_string()));
-        }
-        Self {
-            request_key: RequestKey::new(table_id, request_id),
-            key: RequestKey::new_fence(table_id, request_id, names.current),
-            fingerprint: None,
-            input: Some(InputRefusal {
-                column_types: Some(types.current),
-                rows: rows.map(|rows| (rows.types, key.sign_fingerprint(rows.values))),
-            }),
-        }
+    /// Returns `None` if no state refuses `request`.
+    pub fn for_request(writer: &TableWriter, request: &WriteRequest) -> Option<Self> {
+        let column_names = match &*request.mutation {
+            Mutation::Upsert(Input { schema, columns, .. })
+            | Mutation::Merge(Input { schema, columns, .. }) => {
+                Some(columns.iter().map(|&index| schema.arrow_schema().field(index).name()))
+            }
+            _ => None,
+        };
+        let (scope, fingerprint) = (request.table_id.to_string(), Some(request.fingerprint));
+        depends_on_state(request)
+            .then(|| Self::new(writer, scope, &request.request_id, fingerprint, column_names))
     }
 
-    /// Stores the refusal `code`, unless the request ID has a record, which it then returns.
+    /// Returns the conditions that no refusal is stored.
+    pub fn list_compares(&self) -> impl Iterator<Item = Compare> {
+        self.keys.iter().map(RequestKey::compare_absent)
+    }
+
+    /// Fails with the stored refusal, if [`Self::list_compares`] does not hold.
+    pub async fn check_absent(&self, catalog: &Catalog) -> Result<()> {
+        check_keys_absent(catalog, &self.keys).await
+    }
+
+    /// Fails if an earlier release has refused the request ID. Those keys are not compared, because
+    /// they have fingerprints, and etcd logs the keys that a transaction compares.
+    pub async fn check_earlier_refusals(&self, writer: &TableWriter) -> Result<()> {
+        let (catalog, release) = (writer.context.tables.catalog(), &writer.previous_release);
+        let keys = release.find_listed_fences(catalog, &self.scope, &self.request_id).await?;
+        check_keys_absent(catalog, keys).await
+    }
+
+    /// Stores the refusal `code` if `compares` hold, and otherwise runs `failure`.
+    pub async fn store_refusal_if(
+        &self,
+        tables: &Tables,
+        code: ErrorCode,
+        compares: impl IntoIterator<Item = Compare>,
+        failure: Option<Operation>,
+    ) -> Result<TransactionResult> {
+        let puts = self.keys.iter().map(|key| {
+            key.put_annotation(Annotation::Refusal(Refusal::new(code)), tables.clock().now_ms())
+        });
+        let transaction = Transaction::new(compares, puts).with_failure(failure);
+        tables.catalog().transact_idempotent(transaction).await
+    }
+
+    /// Stores the refusal `code`, unless `request_key` has a record, which it then returns.
     pub async fn store_refusal(
         &self,
         tables: &Tables,
         code: ErrorCode,
+        request_key: &RequestKey,
     ) -> Result<Option<RequestRecord>> {
-        loop {
-            let mut compares = vec![self.request_key.compare_absent()];
-            let mut refusal = Annotation::Refusal(Refusal::new(code));
-            if let Some((table_id, fingerprint)) = self.fingerprint
-                && let Some(head) = tables.find_cached_head(table_id)
-                && let Some(digest) = TableDigest::with_cached_key(tables, &head, fingerprint).await
-            {
-                refusal = Annotation::SignedRefusal(Refusal::new(code), digest);
-            }
-            if let Some(mut input) = self.input {
-                let entry = self.key.read_entry(tables.catalog()).await?;
-                let mut refusals =
-                    entry.as_ref().map_or(Ok(Vec::new()), InputRefusal::decode_all)?;
-                input.rows.take_if(|_| refusals.len() >= MAX_HASHED_REFUSAL_COUNT);
-                refusals.retain(|refusal| *refusal != input);
-                refusals.push(input);
-                refusal = Annotation::InputRefusals(refusals);
-                compares.push(match entry {
-                    Some(entry) => Compare::mod_revision(entry.key, entry.mod_revision),
-                    None => self.key.compare_absent(),
-                });
-            }
-            let put = self.key.put_annotation(refusal, tables.clock().now_ms());
-            let transaction =
-                Transaction::new(compares, [put]).with_failure([self.request_key.get_record()]);
-            let result = tables.catalog().transact_idempotent(transaction).await?;
-            if result.succeeded || result.get_entry(0).is_some() {
-                return result.get_entry(0).map(RequestRecord::decode).transpose();
-            }
-        }
+        let (compare, read) = (request_key.compare_absent(), request_key.get_record());
+        let result = self.store_refusal_if(tables, code, [compare], Some(read)).await?;
+        result.get_entry(0).map(RequestRecord::decode).transpose()
     }
 }
 
-/// The fences that must not refuse a write when it commits.
-pub(in crate::commit) struct FenceConditions(Vec<(Compare, Fence)>);
-
-impl FenceConditions {
-    /// Assumes that no fence is stored, so that a write reads none unless its transaction fails.
-    pub fn new(key: &FingerprintKey, request: &WriteRequest) -> Self {
-        let input_fence = match &*request.mutation {
-            Mutation::Upsert(Input { schema, columns, unconverted_rows, .. })
-            | Mutation::Merge(Input { schema, columns, unconverted_rows, .. }) => {
-                let names = columns.iter().map(|&index| schema.arrow_schema().field(index).name());
-                Some(Fence::for_input(
-                    key,
-                    request.table_id,
-                    &request.request_id,
-                    schema,
-                    names,
-                    *unconverted_rows,
-                ))
-            }
-            _ => None,
-        };
-        let fences = Fence::for_request(key, request).into_iter().chain(input_fence);
-        Self(fences.map(|fence| (fence.key.compare_absent(), fence)).collect())
-    }
-
-    pub fn list_compares(&self) -> impl Iterator<Item = Compare> {
-        self.0.iter().map(|(compare, _)| compare.clone())
-    }
-
-    /// Fails if a stored fence refuses the write. Otherwise the comparisons hold again.
-    pub async fn check_fences(&mut self, tables: &Tables) -> Result<()> {
-        for (compare, fence) in &mut self.0 {
-            let Some(entry) = fence.key.read_entry(tables.catalog()).await? else {
-                *compare = fence.key.compare_absent();
-                continue;
-            };
-            let Some(input) = &fence.input else {
-                return Err(Refusal::decode(&entry)?.create_error());
-            };
-            if !InputRefusal::decode_all(&entry)?.iter().all(|refusal| input.corrects(refusal)) {
-                return Err(Refusal::new(ErrorCode::InvalidArgument).create_error());
-            }
-            *compare = Compare::mod_revision(entry.key, entry.mod_revision);
+async fn check_keys_absent(catalog: &Catalog, keys: &[RequestKey]) -> Result<()> {
+    for key in keys {
+        if let Some(entry) = key.read_entry(catalog).await? {
+            return Err(Refusal::decode(&entry)?.create_error());
         }
-        Ok(())
     }
+    Ok(())
 }

@@ -6,15 +6,17 @@ use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
     Revision, Transaction, decode_versioned_value, encode_versioned_value,
 };
-use pinrank_core::api::{Acknowledgment, IMPORT_REQUEST_ID_PREFIX};
+use pinrank_core::api::{
+    Acknowledgment, GENERATED_REQUEST_ID_PREFIX, IMPORT_REQUEST_ID_PREFIX, generate_request_id,
+};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::fence::{InputRefusal, Refusal};
-use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
+use super::fence::Refusal;
+use super::previous_release::KeyedFingerprint;
 use super::replaced_schemas::read_covering_schema;
-use super::table_digest::TableDigest;
+use super::write_identity::{TableDigest, WriteIdentity};
 use crate::Tables;
 use crate::commit::TableWriter;
 use crate::commit::request::WriteRequest;
@@ -26,7 +28,6 @@ const RECORD_FORMAT_VERSION: u8 = 5;
 /// Annotations share the key prefix of records, so the two never have the same format version.
 const ANNOTATION_FORMAT_VERSION: u8 = 6;
 const KEY_PREFIX: &str = "requests/";
-pub(in crate::commit) const FENCE_PREFIX: &str = "requests/fences/";
 /// Followed by the key of an import's record, which expires with this annotation.
 pub(super) const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
@@ -45,7 +46,7 @@ pub(in crate::commit) struct RequestId(pub String);
 impl RequestId {
     /// Validates the caller's `request_id`, or generates one if there is none.
     pub fn new(request_id: Option<String>) -> Result<Self> {
-        let text = request_id.unwrap_or_else(|| CommitId::generate().to_string());
+        let text = request_id.unwrap_or_else(generate_request_id);
         if !(1..=MAX_REQUEST_ID_BYTES).contains(&text.len()) {
             return Err(Error::invalid_argument(format!(
                 "request_id has {} bytes; it must have 1 to {MAX_REQUEST_ID_BYTES}",
@@ -55,6 +56,12 @@ impl RequestId {
         Ok(Self(text))
     }
 
+    /// Returns whether only the attempts of one call have this ID.
+    pub fn is_generated(&self) -> bool {
+        self.0.starts_with(GENERATED_REQUEST_ID_PREFIX)
+    }
+
+    /// Returns whether the `pinrank import` of release 0.2.0 drew this ID at random.
     pub fn is_from_import(&self) -> bool {
         self.0.starts_with(IMPORT_REQUEST_ID_PREFIX)
     }
@@ -78,47 +85,6 @@ fn decode_map_order<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<WriteIdentity>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())
-}
-
-/// What a record knows about its write. Format version 2 has the first two variants, and version 4
-/// the first four. Their fingerprints are [`Fingerprint::legacy`].
-#[derive(Serialize, Deserialize)]
-pub(in crate::commit) enum WriteIdentity {
-    /// Format version 1 has no fingerprint.
-    Unknown,
-    Unkeyed(u64),
-    Keyed(KeyedFingerprint),
-    /// Like `Unknown`, but an import generated the request ID at random, so no other write has it.
-    ImportChunk,
-    /// An import's record must outlast both keys. Its random request ID salts it instead.
-    Salted(u64),
-    Signed(Option<TableDigest>, KeyedFingerprint),
-}
-
-impl WriteIdentity {
-    /// Returns whether this was derived from `fingerprint`, or `None` if that is unknown.
-    async fn compare_fingerprint(
-        &self,
-        writer: &TableWriter,
-        table_name: &str,
-        fingerprint: Fingerprint,
-    ) -> Result<Option<bool>> {
-        let (key, Fingerprint { current, legacy }) = (&writer.fingerprint_key, fingerprint);
-        let mut is_repeat = match *self {
-            WriteIdentity::Unknown => None,
-            WriteIdentity::Unkeyed(recorded) => Some(recorded == legacy),
-            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(legacy)),
-            WriteIdentity::ImportChunk => Some(true),
-            WriteIdentity::Salted(recorded) => Some(recorded == current),
-            WriteIdentity::Signed(_, recorded) => recorded.is_equal(key.sign_fingerprint(current)),
-        };
-        if let (None, WriteIdentity::Signed(Some(digest), _)) = (is_repeat, self) {
-            let comparison =
-                digest.compare_fingerprint(&writer.context.tables, table_name, fingerprint);
-            is_repeat = comparison.await.map_err(mark_outcome_unknown)?;
-        }
-        Ok(is_repeat)
-    }
 }
 
 impl RequestRecord {
@@ -153,7 +119,7 @@ impl RequestRecord {
                 map_order: None,
                 cluster_time_ms,
                 identity: match chunk_id {
-                    Some(Ok(_)) => WriteIdentity::ImportChunk,
+                    Some(Ok(_)) => WriteIdentity::Unique,
                     _ => WriteIdentity::Unknown,
                 },
             });
@@ -166,8 +132,8 @@ impl RequestRecord {
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
 
-    pub fn has_unkeyed_fingerprint(&self) -> bool {
-        matches!(self.identity, WriteIdentity::Unkeyed(_))
+    pub fn get_identity(&self) -> WriteIdentity {
+        self.identity
     }
 
     pub fn get_version(&self) -> u64 {
@@ -180,6 +146,9 @@ impl RequestRecord {
         writer: &TableWriter,
         request: &WriteRequest,
     ) -> Result<Acknowledgment> {
+        if self.identity.has_values() && !request.mutation.has_values() {
+            return Err(self.create_reuse_error());
+        }
         let (recorded_order, table_name) = (self.map_order.take(), &request.table_name);
         if let Some(recorded_order) = recorded_order {
             let schema = read_covering_schema(
@@ -218,8 +187,8 @@ impl RequestRecord {
         let is_repeat = is_repeat.ok_or_else(|| {
             Error::commit_unknown(format!(
                 "a write with this request_id was acknowledged at version {}, and \
-                 {INCOMPARABLE_WRITE_TEXT}; if this is its repeat, it is committed, and otherwise \
-                 it was not applied and needs a new request_id",
+                 {INCOMPARABLE_WRITE_TEXT}, or an erasure has deleted its key; if this is its \
+                 repeat, it is committed, and otherwise it was not applied and needs a new request_id",
                 self.get_version()
             ))
         })?;
@@ -242,14 +211,17 @@ impl RequestRecord {
     }
 }
 
+/// The hashes of a refused input's column types, and of its rows' types and values.
+type InputRefusal = (Option<u64>, Option<(u64, KeyedFingerprint)>);
+
 /// A value that is stored beside the records, and expires like them.
 #[derive(Serialize, Deserialize)]
 pub(in crate::commit) enum Annotation {
     Refusal(Refusal),
     ReplacedSchema(Arc<TableSchema>),
     Release,
+    /// Only earlier releases write this variant and the next.
     InputRefusals(Vec<InputRefusal>),
-    /// Format version 3 lacks this variant.
     SignedRefusal(Refusal, TableDigest),
 }
 
@@ -295,11 +267,6 @@ impl RequestKey {
             .put_annotation(Annotation::Release, cluster_time_ms)
     }
 
-    /// The key of the refusals of input with `column_names`.
-    pub fn new_fence(table_id: TableId, request_id: &RequestId, column_names: u64) -> Self {
-        Self(format!("{FENCE_PREFIX}{table_id}/{column_names:016x}/{}", request_id.0))
-    }
-
     /// The key of one client call that creates a table. Unlike a request ID, it outlives a drop.
     pub fn new_creation(table_name: &str, call_id: CommitId) -> Self {
         Self(format!("{KEY_PREFIX}creations/{table_name}/{call_id}"))
@@ -339,26 +306,10 @@ impl RequestKey {
     pub fn put_record(
         &self,
         acknowledgment: &Acknowledgment,
-        key: &FingerprintKey,
-        fingerprint: Fingerprint,
-        table_digest: Option<TableDigest>,
+        identity: WriteIdentity,
         cluster_time_ms: u64,
     ) -> Operation {
-        let identity = self.create_identity(key, fingerprint, table_digest);
         self.encode_record(&RequestRecord::new(acknowledgment, identity, None, cluster_time_ms))
-    }
-
-    /// Returns the form in which the record under this key stores `fingerprint`.
-    pub fn create_identity(
-        &self,
-        key: &FingerprintKey,
-        fingerprint: Fingerprint,
-        table_digest: Option<TableDigest>,
-    ) -> WriteIdentity {
-        match self.0.starts_with(KEY_PREFIX) {
-            true => WriteIdentity::Signed(table_digest, key.sign_fingerprint(fingerprint.current)),
-            false => WriteIdentity::Salted(fingerprint.current),
-        }
     }
 
     /// Returns the operation that stores `record`.
