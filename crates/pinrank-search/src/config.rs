@@ -107,6 +107,10 @@ pub struct RoutingConfig {
     pub message_interval: Duration,
     /// The limit on running interactive searches while search nodes keep up.
     pub max_concurrent_searches: usize,
+    /// The limit on the blobs of the queries of a batch that are ranked at once. A consumer needs
+    /// about a second for the default. Ranking further ahead would only concentrate the scans of
+    /// batches that start together. See journal/search-capacity.md.
+    pub max_slice_blob_bytes: usize,
 }
 
 impl Default for RoutingConfig {
@@ -115,6 +119,7 @@ impl Default for RoutingConfig {
             hedge_ratio: HedgeBudget::DEFAULT_RATIO,
             message_interval: Duration::from_micros(200),
             max_concurrent_searches: 384,
+            max_slice_blob_bytes: 256 << 20,
         }
     }
 }

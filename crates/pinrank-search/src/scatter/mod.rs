@@ -61,6 +61,7 @@ struct ClusterState {
     id_lookups: Scatterer<FindIds>,
     write_predicates: Scatterer<FindRows>,
     prefers_first_group: bool,
+    max_slice_blob_bytes: usize,
     interactive_limit: ConcurrencyLimit,
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
@@ -93,6 +94,7 @@ impl SearchCluster {
                 config,
             ),
             prefers_first_group: config.prefers_first_group,
+            max_slice_blob_bytes: config.routing.max_slice_blob_bytes,
             interactive_limit: ConcurrencyLimit::new(
                 config.routing.max_concurrent_searches,
                 config.interactive_queue_budget,
@@ -105,6 +107,11 @@ impl SearchCluster {
             routes,
         };
         Self { state: Arc::new(state) }
+    }
+
+    /// Returns [`crate::RoutingConfig::max_slice_blob_bytes`].
+    pub fn max_slice_blob_bytes(&self) -> usize {
+        self.state.max_slice_blob_bytes
     }
 
     /// Returns whether requests may be routed to the node `node_id`.

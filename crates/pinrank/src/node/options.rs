@@ -77,6 +77,9 @@ pub struct NodeOptions {
     /// time under load and adds latency [default: 200]
     #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(0..=10_000))]
     search_message_interval_us: Option<u64>,
+    /// The most blob bytes of the queries of a batch that are ranked at once [default: 268435456]
+    #[arg(long, value_name = "BYTES")]
+    search_slice_blob_bytes: Option<NonZeroUsize>,
     /// The interactive searches that a coordinator runs at once [default: 384]
     #[arg(long, value_name = "N")]
     max_concurrent_searches: Option<NonZeroUsize>,
@@ -212,6 +215,9 @@ impl NodeOptions {
                 max_concurrent_searches: self
                     .max_concurrent_searches
                     .map_or(defaults.routing.max_concurrent_searches, usize::from),
+                max_slice_blob_bytes: self
+                    .search_slice_blob_bytes
+                    .map_or(defaults.routing.max_slice_blob_bytes, usize::from),
                 message_interval: self
                     .search_message_interval_us
                     .map_or(defaults.routing.message_interval, Duration::from_micros),

@@ -26,9 +26,6 @@ use pinrank_search::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_
 const FIRST_GROWING_SLICE_LENGTH: usize = 2;
 const MAX_GROWING_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
-/// A consumer needs about a second for these blobs. Ranking further ahead would only concentrate the
-/// scans of batches that start together. See journal/search-capacity.md.
-const MAX_SLICE_BLOB_BYTES: usize = 256 << 20;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
 /// Each slice of another result costs a pass over the table, but only the last is merged and sent
@@ -154,6 +151,10 @@ impl RankedRows {
         let starts_short =
             is_wide || (query_count > MAX_GROWING_SLICE_LENGTH && search.is_ranking());
         let row_blob_bytes = if has_blobs { search.estimate_row_blob_bytes(&snapshot) } else { 0 };
+        let max_growing_slice_length = compute_max_slice_length(
+            search.max_slice_blob_bytes(),
+            k.saturating_mul(row_blob_bytes),
+        );
         let mut slices = Slices {
             search,
             snapshot,
@@ -165,7 +166,7 @@ impl RankedRows {
             columns: columns.into(),
             priority,
             next_growing_slice_length: starts_short.then_some(FIRST_GROWING_SLICE_LENGTH),
-            max_growing_slice_length: compute_max_slice_length(k.saturating_mul(row_blob_bytes)),
+            max_growing_slice_length,
             resident: VecDeque::new(),
         };
         let first_slice = slices.start_slice(first_query..end_query);
@@ -291,8 +292,8 @@ impl Slices {
     }
 }
 
-fn compute_max_slice_length(query_blob_bytes: usize) -> usize {
-    (MAX_SLICE_BLOB_BYTES / query_blob_bytes.max(1))
+fn compute_max_slice_length(max_blob_bytes: usize, query_blob_bytes: usize) -> usize {
+    (max_blob_bytes / query_blob_bytes.max(1))
         .clamp(FIRST_GROWING_SLICE_LENGTH, MAX_GROWING_SLICE_LENGTH)
 }
 
@@ -306,8 +307,9 @@ mod tests {
 
     #[test]
     fn slices_are_shorter_for_larger_blobs() {
-        let lengths =
-            [0, 1 << 10, 64 << 10, 5 << 20].map(|size| compute_max_slice_length(1000 * size));
+        let max_bytes = pinrank_search::RoutingConfig::default().max_slice_blob_bytes;
+        let lengths = [0, 1 << 10, 64 << 10, 5 << 20]
+            .map(|size| compute_max_slice_length(max_bytes, 1000 * size));
         assert_eq!(lengths, [128, 128, 4, 2]);
     }
 
