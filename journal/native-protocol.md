@@ -88,3 +88,5 @@ that define a result refuse unknown fields, and send a new field only when it is
 
 Release 0.1.0 closes a connection whose hello it cannot decode, without a word. It ignores a frame's payload, so the new hello
 travels there, behind three bytes that make the old node answer. Both directions were checked with the 0.1.0 binary.
+Those bytes, and the reply that 0.1.0 could read, were deleted after 0.2.0, because only one release back is supported. The hello stays
+in the payload, which is the only part that 0.2.0 reads.

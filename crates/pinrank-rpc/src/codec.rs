@@ -7,7 +7,8 @@
 //!   field has `skip_serializing_if`. An older peer then refuses only the requests that use it.
 //! - A method is added. An older node answers it with `UNAVAILABLE`.
 //!
-//! Anything else, such as a renamed field or a new enum variant, needs a new protocol version.
+//! A node may send a new enum variant to other nodes from the next format level on. Clients have no
+//! level, so any other change, and a new variant in a reply to a client, needs a new protocol version.
 
 use std::borrow::Cow;
 

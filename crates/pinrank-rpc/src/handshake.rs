@@ -1,8 +1,6 @@
 //! The first exchange on a native connection: the protocol version, the token and the service.
 //!
-//! Both sides send their part as the payload of a frame. Release 0.1.0 (protocol version 1) reads
-//! only the frame's `message`, as postcard, and sends no payload. So `message` holds what makes such
-//! a peer report the mismatch.
+//! Both sides send their part as the payload of a frame.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -52,11 +50,9 @@ pub(crate) async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result
 }
 
 pub(crate) async fn encode_hello(hello: &Hello) -> io::Result<Vec<u8>> {
-    let version_1_hello = (hello.protocol_versions.start(), "", None::<&str>);
-    let message = postcard::to_stdvec(&version_1_hello).map_err(io::Error::other)?.into();
     let payload = encode_message(hello).map_err(io::Error::other)?;
     let mut packet = vec![PREFACE];
-    Frame { call_id: 0, message, payload }.write(&mut packet).await?;
+    Frame { payload, ..Frame::default() }.write(&mut packet).await?;
     Ok(packet)
 }
 
@@ -64,10 +60,7 @@ pub(crate) async fn read_welcome(
     reader: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<Result<Welcome>> {
     let Frame { payload, .. } = Frame::read(reader, MAX_HANDSHAKE_BYTES).await?;
-    Ok(match payload.is_empty() {
-        true => Err(create_release_error("node", "caller")),
-        false => decode_message(&payload).flatten(),
-    })
+    Ok(decode_message(&payload).flatten())
 }
 
 /// Consumes no bytes.
@@ -89,22 +82,13 @@ pub(crate) async fn answer_hello(
 ) -> io::Result<Hello> {
     stream.read_u8().await?;
     let Frame { payload, .. } = Frame::read(stream, MAX_HANDSHAKE_BYTES).await?;
-    let mut reply = Frame::default();
-    let outcome = if payload.is_empty() {
-        let error = create_release_error("caller", "node");
-        // In version 1, this tuple is `Err` with the code `INVALID_ARGUMENT`.
-        let refusal = postcard::to_stdvec(&(1_u8, 0_u8, &error.message));
-        reply.message = refusal.map_err(io::Error::other)?.into();
-        Err(error)
-    } else {
-        decode_message(&payload).and_then(|hello: Hello| {
-            let welcome = choose_version(&hello.protocol_versions, &PROTOCOL_VERSIONS)?;
-            authorize_hello(&hello).map(|()| (hello, welcome))
-        })
-    };
+    let outcome = decode_message(&payload).and_then(|hello: Hello| {
+        let welcome = choose_version(&hello.protocol_versions, &PROTOCOL_VERSIONS)?;
+        authorize_hello(&hello).map(|()| (hello, welcome))
+    });
     let verdict = outcome.as_ref().map(|(_, welcome)| welcome);
-    reply.payload = encode_message(&verdict).map_err(io::Error::other)?;
-    reply.write(stream).await?;
+    let payload = encode_message(&verdict).map_err(io::Error::other)?;
+    Frame { payload, ..Frame::default() }.write(stream).await?;
     stream.flush().await?;
     outcome.map(|(hello, _)| hello).map_err(io::Error::other)
 }
@@ -121,23 +105,11 @@ fn choose_version(caller: &RangeInclusive<u32>, node: &RangeInclusive<u32>) -> R
     )))
 }
 
-fn create_release_error(older_side: &str, newer_side: &str) -> Error {
-    Error::invalid_argument(format!(
-        "the {older_side} runs pinrank 0.1.0 (protocol version 1), and the {newer_side} speaks \
-         versions {PROTOCOL_VERSIONS:?}; upgrade the {older_side}"
-    ))
-}
-
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tokio::net::TcpStream;
-
     use super::*;
-    use crate::Router;
     use crate::codec::CallHeader;
-    use crate::testing::{bind_loopback, check_fixture, create_client, start_server};
+    use crate::testing::check_fixture;
     use crate::trace::RequestId;
 
     #[test]
@@ -158,33 +130,5 @@ mod tests {
         check_fixture("error_codes", &pinrank_core::ErrorCode::ALL.to_vec());
         let header = CallHeader { method: "ping".into(), request_id: Some(RequestId::generate()) };
         check_fixture("call_header", &header);
-    }
-
-    #[tokio::test]
-    async fn caller_of_release_0_1_0_can_read_its_refusal() {
-        let server = start_server(Router::new());
-        let mut socket = TcpStream::connect(&server.address).await.unwrap();
-        socket.write_u8(PREFACE).await.unwrap();
-        let message = b"\x01\x05token\0"[..].into();
-        Frame { message, ..Frame::default() }.write(&mut socket).await.unwrap();
-        let reply = Frame::read(&mut socket, MAX_HANDSHAKE_BYTES).await.unwrap();
-        let verdict: Result<(), (u32, &str)> = postcard::from_bytes(&reply.message).unwrap();
-        assert!(verdict.is_err_and(|(code, text)| code == 0 && text.contains("caller runs")));
-    }
-
-    #[tokio::test]
-    async fn node_of_release_0_1_0_is_reported() {
-        let ((listener, address), client) = (bind_loopback(), create_client());
-        let refuse_caller = async {
-            let (mut socket, _) = listener.accept().await.unwrap();
-            socket.read_u8().await.unwrap();
-            let hello = Frame::read(&mut socket, MAX_HANDSHAKE_BYTES).await.unwrap();
-            assert_eq!(postcard::from_bytes(&hello.message), Ok((3_u32, "", None::<&str>)));
-            let message = b"\x01\0\x02no"[..].into();
-            Frame { message, ..Frame::default() }.write(&mut socket).await.unwrap();
-        };
-        let (outcome, ()) =
-            tokio::join!(client.ping(&address, Duration::from_secs(30)), refuse_caller);
-        assert!(outcome.unwrap_err().message.contains("the node runs pinrank 0.1.0"));
     }
 }
