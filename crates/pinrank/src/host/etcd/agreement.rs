@@ -19,11 +19,24 @@ pub struct RevisionRange {
 
 /// The record that holds the catalog's random ID. It distinguishes clusters that were bootstrapped
 /// without a random token, which share etcd's cluster ID if they had the same hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CatalogId {
     /// The revision that created the key.
     pub revision: u64,
+    /// Covers the value's format version, which `upgrade finalize` changes. Hosts of 0.2.0 compare it.
     pub hash: u64,
+    /// Omits the format version. Hosts of 0.2.0 report none.
+    pub unversioned_hash: Option<u64>,
+}
+
+impl PartialEq for CatalogId {
+    fn eq(&self, other: &Self) -> bool {
+        self.revision == other.revision
+            && match (self.unversioned_hash, other.unversioned_hash) {
+                (Some(hash), Some(other_hash)) => hash == other_hash,
+                _ => self.hash == other.hash,
+            }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -89,9 +89,11 @@ impl Database {
             let Record { key, create_revision, value } = Record::decode(value)?;
             if key == CATALOG_ID_KEY.as_bytes() {
                 let id = decode_stored_value(CATALOG_ID_KEY, &value).unwrap_or(&value);
-                // The format version is no part of the ID. Hosts of 0.2.0 hash version 1.
-                let hash = compute_hash(&key, &[&[1], id.get(1..).unwrap_or_default()].concat());
-                database.catalog_id = Some(CatalogId { revision: create_revision, hash });
+                database.catalog_id = Some(CatalogId {
+                    revision: create_revision,
+                    hash: compute_hash(&key, id),
+                    unversioned_hash: id.get(1..).map(|id| compute_hash(&key, id)),
+                });
             }
             let is_deletion = record_key.len() > RECORD_KEY_BYTES;
             // A deletion has no checksum, but only a compaction removes the record that precedes it.

@@ -156,7 +156,7 @@ fn databases_that_disagree_wait_for_an_operator() {
     let overlap = RevisionRange { first: 5, last: 8 };
     let create_database = |first, last, id_hash, digest: Option<u64>| DatabaseSummary {
         range: RevisionRange { first, last },
-        catalog_id: Some(CatalogId { revision: 2, hash: id_hash }),
+        catalog_id: Some(CatalogId { revision: 2, hash: id_hash, unversioned_hash: None }),
         digests: Vec::from_iter(digest.map(|digest| (overlap, digest))),
         has_damaged_record: false,
     };
@@ -230,4 +230,14 @@ fn one_host_at_a_time_gives_up_its_vote() {
         );
         assert_eq!(step, expected, "{members} {reserved:?}");
     }
+}
+
+#[test]
+fn catalog_ids_are_compared_without_their_format_version_if_both_hosts_report_that() {
+    let create_id = |hash, unversioned_hash| CatalogId { revision: 2, hash, unversioned_hash };
+    let previous_id: CatalogId = serde_json::from_str(r#"{"revision": 2, "hash": 7}"#).unwrap();
+    assert_eq!(create_id(7, Some(1)), create_id(8, Some(1)));
+    assert_ne!(create_id(7, Some(1)), create_id(8, Some(2)));
+    assert_eq!(create_id(7, Some(1)), previous_id);
+    assert_ne!(create_id(8, Some(1)), previous_id);
 }
