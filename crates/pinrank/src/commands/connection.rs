@@ -47,8 +47,14 @@ impl CommonOptions {
         Ok(())
     }
 
-    /// A local cluster's token is only ever sent to the URLs in its own manifest.
     pub async fn connect(&self) -> Result<Client> {
+        let (urls, options) = self.resolve_connection()?;
+        Ok(Client::connect(&urls, options).await?)
+    }
+
+    /// Returns the arguments of [`Client::connect`]. A local cluster's token is only ever sent to the
+    /// URLs in its own manifest.
+    pub fn resolve_connection(&self) -> Result<(Vec<String>, ClientOptions)> {
         ensure!(
             self.url.is_empty() || self.cluster.is_none(),
             "pass only one of --url and --cluster"
@@ -74,7 +80,7 @@ impl CommonOptions {
         let default_ca = std::env::var_os(TLS_CA_VARIABLE).map(PathBuf::from).or(local_ca);
         let tls_ca = self.tls_ca.clone().or(default_ca.filter(|_| uses_tls));
         let tls = tls_ca.map(|path| ClientTls::load(Some(&path))).transpose()?;
-        Ok(Client::connect(&urls, ClientOptions { tls, ..ClientOptions::new(token) }).await?)
+        Ok((urls, ClientOptions { tls, ..ClientOptions::new(token) }))
     }
 
     /// Connects, performs `action` and prints its result.
