@@ -46,7 +46,28 @@ but is not yet a member evaluates its guard at once, and the new nodes learn the
 has changed since the listing.
 
 One reader was nearly missed: `pinrank host` hashes the value of `cluster/id` to tell two catalogs apart, so members on either side of the
-finalization would have looked like different clusters in a recovery. It hashes the value as version 1. A host of 0.2.0 cannot, which is
-why the manual includes the machines that run only etcd.
+finalization would have looked like different clusters in a recovery.
+
+**Wrong first version:** new hosts hashed the value as version 1, and the manual said to upgrade the machines that run only etcd too. But
+such a machine is no member, so `finalize` cannot see that it was forgotten, and nothing fails until etcd loses its quorum. In a test with
+three real hosts, a full stop then ended in `the databases differ` for the test's whole 60 s. Hosts report both hashes: two new hosts compare the
+one without the version, and any other pair compares that of 0.2.0. A host of 0.2.0 still differs from a member that stopped before the
+finalization, which blocks the recovery and loses nothing.
+
+`pinrank upgrade` at first called any coordinator, and its test gave it only the upgraded ones. With the ordinary list of URLs, it failed
+with `action 'describe_upgrade' does not exist` when it reached a node of 0.2.0. Retrying that error in the client would repeat every
+mistyped action for 30 s, so only this command tries the URLs in turn.
 
 From level 2 on, the guard compares the level itself, so the next release needs no such trick.
+
+## Local clusters and local files
+
+`cluster up` stops all nodes together, so it could finalize at its start. Then one trial run of a new release would make the directory
+unusable for the previous one, so it does not; a refused feature names the command. `catalog.db`, the identity files and the workers' files
+have the formats of 0.2.0, and a search node's files name the release that wrote them. A test opens one directory with both releases in turn.
+
+## Building the previous release
+
+The first script compiled all dependencies again in a directory of its own. Sharing the build directory is not safe by itself: Cargo's hash of a
+workspace crate uses its path relative to the workspace, so two checkouts with one version number have the same hashes, and only modification times
+decide which code a test gets. `RUSTC_WORKSPACE_WRAPPER` is part of that hash, so the script sets it to `env`.

@@ -2,18 +2,21 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, is_listening, pause_processes, wait_until
 from support.commands import create_rows
-from support.data import PHOTOS, create_table
+from support.data import PHOTOS, QUERIES, create_table, generate_photos
+from support.oracle import assert_rows_equal, search_rows
 
 PREVIOUS_DIRECTORY = Path(os.environ.get("PINRANK_PREVIOUS_RELEASE", ""))
 PREVIOUS_BINARY_PATH = PREVIOUS_DIRECTORY / "pinrank"
@@ -42,8 +45,14 @@ def run_command(cluster, *arguments, binary_path=BINARY_PATH):
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
 
 
+def read_result(cluster, *arguments, binary_path=BINARY_PATH):
+    result = run_command(cluster, *arguments, "--json", binary_path=binary_path)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
 def read_upgrade_status(cluster):
-    return json.loads(run_command(cluster, "upgrade", "status", "--json").stdout)
+    return read_result(cluster, "upgrade", "status")
 
 
 def has_exited(process_id):
@@ -139,15 +148,18 @@ def test_records_and_refusals_hold_across_releases(cluster):
 
 
 def test_finalization_stops_the_previous_release(cluster):
-    for index in range(3):
+    assert "upgrade a coordinator first" in run_command(cluster, "upgrade", "status").stderr
+    for index in range(1, 4):
         replace_node(cluster, index, BINARY_PATH)
-    old_node, cluster.urls = cluster.nodes[3], cluster.urls[:3]
+    # The first URL belongs to a node that lacks the actions of `pinrank upgrade`.
+    old_node = cluster.nodes[0]
     levels = [node["max_format_level"] for node in read_upgrade_status(cluster)["nodes"]]
     assert sorted(levels) == [1, 2, 2, 2]
     refusal = run_command(cluster, "upgrade", "finalize")
     assert old_node["flight"].removeprefix("grpc://") in refusal.stderr
     assert read_upgrade_status(cluster)["format_level"] == 1
 
+    del cluster.urls[0]
     with pause_processes([old_node["pid"]]):
         wait_until(lambda: run_command(cluster, "upgrade", "finalize").returncode == 0)
     wait_until(lambda: not is_listening(old_node["flight"]))
@@ -180,3 +192,115 @@ def test_new_cluster_refuses_the_previous_release(private_cluster):
     private_cluster.kill_node(0)
     assert_start_refused([PREVIOUS_BINARY_PATH, *private_cluster.nodes[0]["command"][1:]])
     assert read_upgrade_status(private_cluster)["format_level"] == 2
+
+
+def read_sorted_rows(client):
+    return client.open_table("photos").scan(columns=["*"]).to_arrow().sort_by("id")
+
+
+@pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=2"]], ids=["store", "disks"])
+def test_stopped_cluster_opens_in_both_releases_until_it_is_finalized(tmp_path, options):
+    """Each release reads the catalog, the store and the nodes' files that the other one wrote."""
+    cluster, expected = Cluster(tmp_path / "cluster", *options, node_count=2), PHOTOS
+    binary_paths = [PREVIOUS_BINARY_PATH, BINARY_PATH] * 2
+    for index, binary_path in enumerate(binary_paths):
+        cluster.command[0] = binary_path
+        with cluster:
+            client = cluster.connect_client()
+            table = client.open_table("photos") if index else create_table(client, "photos", PHOTOS)
+            assert_rows_equal(read_sorted_rows(client), expected)
+            barred_count = read_result(cluster, "list-takedowns", "photos")["id_count"]
+            assert barred_count == index
+            rows = generate_photos(100, first_id=100 * (index + 1))
+            table.upsert(rows)
+            table.take_down([index], reason="expired")
+            expected = pa.concat_tables([expected.slice(1), rows])
+            read_result(cluster, "compact", "photos")
+            result = table.search(QUERIES, k=50, columns=["*"]).to_arrow()
+            assert_rows_equal(result, search_rows(expected, QUERIES, 50))
+            if index == len(binary_paths) - 1:
+                assert read_upgrade_status(cluster)["format_level"] == 1
+                read_result(cluster, "upgrade", "finalize")
+
+    command = [PREVIOUS_BINARY_PATH, *cluster.command[1:]]
+    assert_start_refused(command)
+    with cluster:
+        assert_rows_equal(read_sorted_rows(cluster.connect_client()), expected)
+
+
+def test_previous_command_imports_and_exports_at_the_new_level(
+    private_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    pq.write_table(PHOTOS, tmp_path / "input.parquet")
+    for binary_path, *arguments in [
+        (PREVIOUS_BINARY_PATH, "import", "source", tmp_path / "input.parquet", "--metric=dot"),
+        (PREVIOUS_BINARY_PATH, "take-down", "source", "--ids=0", "--reason=expired"),
+        (PREVIOUS_BINARY_PATH, "export", "source", tmp_path / "export.parquet"),
+        (BINARY_PATH, "import", "photos", tmp_path / "export.parquet"),
+        (PREVIOUS_BINARY_PATH, "status"),
+    ]:
+        read_result(private_cluster, *arguments, binary_path=binary_path)
+    assert_rows_equal(read_sorted_rows(private_cluster.connect_client()), PHOTOS.slice(1))
+    assert read_result(private_cluster, "list-takedowns", "photos")["id_count"] == 1
+
+
+class HostGroup:
+    """Two hosts with a node and an etcd member, and a third with only an etcd member."""
+
+    def __init__(self, directory):
+        self.directory, self.processes = directory, {}
+        # No other process uses this loopback address.
+        host = ".".join(map(str, (127 << 24 | 1 << 23 | os.getpid()).to_bytes(4)))
+        self.addresses = [f"{host}:{15400 + 10 * index}" for index in range(3)]
+        self.urls = [f"grpc://{address}" for address in self.addresses[:2]]
+        lines = [f"{address} etcd,coordinator,search,fetch" for address in self.addresses[:2]]
+        (directory / "hosts").write_text("\n".join([*lines, f"{self.addresses[2]} etcd"]))
+        secret_path = directory / "secret"
+        secret_path.touch(mode=0o600)
+        secret_path.write_text("0" * 64)
+        command = [BINARY_PATH, "token", "create", "--role=admin", f"--secret-file={secret_path}"]
+        self.token = subprocess.check_output(command, text=True).strip()
+
+    def start_host(self, index, binary_path, *options):
+        command = [binary_path, "host", "start", "--insecure", "--hosts=hosts", "--credentials=."]
+        command += [f"--host={self.addresses[index]}", f"--data-dir=host-{index}", *options]
+        command += ["--", "--replicas=2", "--search-threads=2"]
+        self.processes[index] = subprocess.Popen(command, cwd=self.directory)
+
+    def stop_hosts(self, indexes):
+        for index in indexes:
+            self.processes[index].terminate()
+        for index in indexes:
+            self.processes[index].wait()
+
+    def wait_until_replicated(self):
+        wait_until(lambda: all(map(is_listening, self.urls)))
+        read_result(self, "status", "--wait-replicated")
+
+    def get_environment(self):
+        return {"PINRANK_URL": ",".join(self.urls), "PINRANK_TOKEN": self.token}
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on PATH")
+def test_etcd_recovers_after_a_finalization_with_a_host_of_the_previous_release(tmp_path):
+    """A host without a node is no member, so `finalize` cannot wait for its upgrade."""
+    hosts = HostGroup(tmp_path)
+    try:
+        for index in range(3):
+            hosts.start_host(index, PREVIOUS_BINARY_PATH, "--bootstrap")
+        hosts.wait_until_replicated()
+        create_table(pinrank.connect(hosts.urls, token=hosts.token), "photos", PHOTOS)
+        for index in range(2):
+            hosts.stop_hosts([index])
+            hosts.start_host(index, BINARY_PATH)
+            hosts.wait_until_replicated()
+        assert read_result(hosts, "upgrade", "finalize")["format_level"] == 2
+
+        hosts.stop_hosts(range(3))
+        for index, binary_path in enumerate([BINARY_PATH, BINARY_PATH, PREVIOUS_BINARY_PATH]):
+            hosts.start_host(index, binary_path)
+        hosts.wait_until_replicated()
+        assert_rows_equal(read_sorted_rows(pinrank.connect(hosts.urls, token=hosts.token)), PHOTOS)
+    finally:
+        hosts.stop_hosts(hosts.processes)
