@@ -1,6 +1,6 @@
 //! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.
 
-mod bars;
+mod blocklist;
 mod commit;
 mod compaction;
 mod display;
@@ -22,7 +22,10 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-pub use bars::{Bar, BarChange, BarEdit, Bars, DroppedBars, LoadedBars, PageKey, get_page_key};
+pub use blocklist::{
+    Blocklist, BlocklistChange, BlocklistEdit, BlocklistEntry, DroppedBlocklist, LoadedBlocklist,
+    PageKey, get_page_key,
+};
 pub use commit::{
     LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,
     WriterContext,

@@ -7,7 +7,7 @@ use pinrank_catalog::{Compare, KeyValue, Operation, Transaction, encode_record};
 use pinrank_core::api::{Lineage, RelatedTable};
 use pinrank_core::{Result, TableId};
 
-use crate::bars::DroppedRecord;
+use crate::blocklist::DroppedRecord;
 use crate::keys::{LINEAGE_PREFIX, TableKeys, parse_key_suffix};
 use crate::log::TableState;
 use crate::{TableSelector, Tables};

@@ -9,7 +9,7 @@ use pinrank_storage::{SharedRuns, Storage};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::bars::{BarFileCache, DroppedRecord};
+use crate::blocklist::{BlocklistFileCache, DroppedRecord};
 use crate::commit::mark_outcome_unknown;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::ingest::UploadBudget;
@@ -43,7 +43,7 @@ pub(crate) struct TablesInner {
     shutdown: CancellationToken,
     pub idle_timeout: Duration,
     pub patch_files: PatchFiles,
-    pub bar_files: BarFileCache,
+    pub blocklist_files: BlocklistFileCache,
     upload_budget: UploadBudget,
     pub reader: SharedReader,
     pub open_tables: OpenTables,
@@ -80,7 +80,7 @@ impl Tables {
         let inner = TablesInner {
             reader: SharedReader::new(catalog.clone()),
             patch_files: PatchFiles::new(storage.clone()),
-            bar_files: BarFileCache::new(),
+            blocklist_files: BlocklistFileCache::new(),
             upload_budget: UploadBudget::default(),
             catalog,
             storage,

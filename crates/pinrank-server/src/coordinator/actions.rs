@@ -76,7 +76,7 @@ impl Coordinator {
             LiftTakedown(action) in table => writer.lift_takedown(action, table.table_id).await,
             ListTakedowns(action) in table => self.list_takedowns(table, action).await,
             ListDroppedTables(_) => Ok(DroppedTableList { tables: tables.list_dropped_tables().await? }),
-            DiscardTakedowns(action) => tables.discard_dropped_bars(&action.table, action.table_id).await.map(|()| Empty {}),
+            DiscardTakedowns(action) => tables.discard_dropped_blocklist(&action.table, action.table_id).await.map(|()| Empty {}),
             DescribeLineage(_) in table => tables.read_lineage(table).await,
             ExtendLineage(action, caller) in table => self.extend_lineage(table, action, caller).await,
             ListRelatedTables(action, caller) => self.list_related_tables(action, caller).await,

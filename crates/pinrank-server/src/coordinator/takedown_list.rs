@@ -6,7 +6,7 @@ use itertools::Itertools;
 use pinrank_core::api::{ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId};
-use pinrank_table::{LoadedBars, PageKey, SnapshotSelector, TableSelector, get_page_key};
+use pinrank_table::{LoadedBlocklist, PageKey, SnapshotSelector, TableSelector, get_page_key};
 
 use super::Coordinator;
 
@@ -28,11 +28,14 @@ impl Coordinator {
         let (table_id, loaded) = match action.dropped_table_id {
             Some(table_id) => {
                 table.check_id(table_id)?;
-                (table_id, tables.load_dropped_bars(table.name, table_id).await?.bars)
+                (table_id, tables.load_dropped_blocklist(table.name, table_id).await?.blocklist)
             }
             None => {
                 let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-                (pin.snapshot().id.table_id, tables.load_bars(&pin.snapshot().bars).await?)
+                (
+                    pin.snapshot().id.table_id,
+                    tables.load_blocklist(&pin.snapshot().blocklist).await?,
+                )
             }
         };
         if let Some((expected_id, _)) = action.page_token.as_deref().and_then(parse_page_token) {
@@ -53,7 +56,7 @@ fn parse_page_token(token: &str) -> Option<(TableId, PageKey<'_>)> {
 
 fn select_page(
     table_id: TableId,
-    loaded: &LoadedBars,
+    loaded: &LoadedBlocklist,
     ids: Option<Vec<i64>>,
     page_token: Option<&str>,
 ) -> Result<TakedownList> {
@@ -63,19 +66,22 @@ fn select_page(
         })
     };
     let first_key = page_token.map(parse_token).transpose()?;
-    let (id_count, mut bars) = match ids {
+    let (id_count, mut entries) = match ids {
         None => (loaded.count_ids(), loaded.list_page(first_key, MAX_LISTED_IDS + 1)),
         Some(ids) => {
             let ids = ids.into_iter().sorted().dedup();
-            let bars = ids.filter_map(|id| Some((id, loaded.find_bar(id)?)));
-            let bars = bars.sorted_by_key(get_page_key);
-            (bars.len(), bars.filter(|bar| Some(get_page_key(bar)) >= first_key).collect())
+            let entries = ids.filter_map(|id| Some((id, loaded.find_entry(id)?)));
+            let entries = entries.sorted_by_key(get_page_key);
+            (
+                entries.len(),
+                entries.filter(|entry| Some(get_page_key(entry)) >= first_key).collect(),
+            )
         }
     };
-    let next_page_token = (bars.get(MAX_LISTED_IDS))
-        .map(|(id, bar)| format!("{table_id}/{}/{id}/{}", bar.version, bar.reason));
-    bars.truncate(MAX_LISTED_IDS);
-    let groups = bars.chunk_by(|(_, left), (_, right)| {
+    let next_page_token = (entries.get(MAX_LISTED_IDS))
+        .map(|(id, entry)| format!("{table_id}/{}/{id}/{}", entry.version, entry.reason));
+    entries.truncate(MAX_LISTED_IDS);
+    let groups = entries.chunk_by(|(_, left), (_, right)| {
         (left.version, &left.reason) == (right.version, &right.reason)
     });
     let takedowns = groups.map(|group| TakedownInfo {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pinrank_core::Result;
 
-use crate::{BarEdit, LogEntry, Snapshot};
+use crate::{BlocklistEdit, LogEntry, Snapshot};
 
 /// A committed version with the changes of some writes applied in order.
 pub(super) struct Draft {
@@ -13,12 +13,17 @@ pub(super) struct Draft {
     current: Arc<Snapshot>,
     /// The kinds of the writes that changed something.
     operations: BTreeSet<String>,
-    bar_edits: Vec<BarEdit>,
+    blocklist_edits: Vec<BlocklistEdit>,
 }
 
 impl Draft {
     pub fn new(base: Arc<Snapshot>) -> Self {
-        Self { current: base.clone(), base, operations: BTreeSet::new(), bar_edits: Vec::new() }
+        Self {
+            current: base.clone(),
+            base,
+            operations: BTreeSet::new(),
+            blocklist_edits: Vec::new(),
+        }
     }
 
     pub fn base(&self) -> &Arc<Snapshot> {
@@ -35,7 +40,7 @@ impl Draft {
         if !entry.is_empty() {
             self.current = Arc::new(self.current.apply(entry)?);
             self.operations.insert(entry.operation.clone());
-            self.bar_edits.extend_from_slice(&entry.bar_edits);
+            self.blocklist_edits.extend_from_slice(&entry.blocklist_edits);
         }
         Ok(())
     }
@@ -56,7 +61,7 @@ impl Draft {
             let new = new.filter(|new| old.is_none() || new.count_live_rows() > 0);
             entry.change_segment(old.map(|old| &**old), new.map(|new| &**new));
         }
-        entry.bar_edits.clone_from(&self.bar_edits);
+        entry.blocklist_edits.clone_from(&self.blocklist_edits);
         entry.value_key = current.value_key.filter(|&file| base.value_key != Some(file));
         Some(entry)
     }

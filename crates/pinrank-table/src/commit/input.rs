@@ -116,11 +116,11 @@ impl TableWriter {
             let outcome = record.acknowledge_repeat(self, &write.table, add_parameters(rows)).await;
             return key.make_refusal_final(tables, outcome).await;
         }
-        let bars = tables.load_bars(&pin.snapshot().bars).await?;
+        let blocklist = tables.load_blocklist(&pin.snapshot().blocklist).await?;
         drop(pin);
         let batches = open_batches(schema.clone());
         let mut reader =
-            InputReader::new(schema.clone(), Some(bars), tables.upload_budget(), batches);
+            InputReader::new(schema.clone(), Some(blocklist), tables.upload_budget(), batches);
         reader.max_item_count = self.context.max_row_item_count;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {

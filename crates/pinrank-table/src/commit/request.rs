@@ -116,7 +116,8 @@ pub(crate) enum Mutation {
         segments: Vec<FileId>,
     },
     /// Moves the changes of the bars into their file.
-    CompactBars,
+    #[serde(rename = "CompactBars")]
+    CompactBlocklist,
     Restore {
         version: u64,
     },
@@ -154,7 +155,7 @@ impl Mutation {
             Self::LiftTakedown { .. } => "lift_takedown",
             Self::Compact { .. }
             | Self::CompactPatches { .. }
-            | Self::CompactBars
+            | Self::CompactBlocklist
             | Self::ReplaceValueKey => "compact",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",

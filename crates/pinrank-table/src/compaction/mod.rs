@@ -1,6 +1,6 @@
 //! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
 
-mod bars;
+mod blocklist;
 mod full_disk;
 mod packs;
 mod patches;
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pinrank_core::{Error, ErrorCode, FileId, Result};
 
-pub(crate) use self::bars::BarCompaction;
+pub(crate) use self::blocklist::BlocklistCompaction;
 use self::full_disk::IncrementalPurge;
 pub(crate) use self::full_disk::PurgeKind;
 use self::packs::find_sparse_packs;
@@ -74,8 +74,8 @@ impl TableWriter {
         for segments in patches::plan_patch_compactions(&head) {
             self.commit_mutation(table, Mutation::CompactPatches { segments }).await?;
         }
-        if bars::needs_compaction(&head.bars) {
-            self.commit_mutation(table, Mutation::CompactBars).await?;
+        if blocklist::needs_compaction(&head.blocklist) {
+            self.commit_mutation(table, Mutation::CompactBlocklist).await?;
         }
         let newest = self.context.tables.get_head(table.name).await?;
         for segment_id in patches::plan_patch_rewrites(&head, &newest) {

@@ -76,7 +76,7 @@ impl LiveFileCache {
             all_files.unreadable_files.extend(listing.unreadable_files);
             all_files.may_omit_segments |= listing.may_omit_segments;
         }
-        all_files.file_lists.push(tables.list_dropped_bar_files().await?.into());
+        all_files.file_lists.push(tables.list_dropped_blocklist_files().await?.into());
         Ok(all_files)
     }
 }

@@ -184,7 +184,7 @@ impl Tables {
     }
 
     async fn collect_dropped_table(&self, table_id: TableId) -> Result<()> {
-        Box::pin(self.store_dropped_bars(table_id)).await?;
+        Box::pin(self.store_dropped_blocklist(table_id)).await?;
         let log = self.open_log(table_id);
         let outcome = Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR)).await;
         self.inner.collectors.0.invalidate(&table_id);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pinrank_core::Result;
 
 use super::erasure_record::Erasure;
-use crate::{BarChange, BarEdit, Bars, Snapshot, Tables};
+use crate::{Blocklist, BlocklistChange, BlocklistEdit, Snapshot, Tables};
 
 pub(crate) struct UnmarkedErasures {
     /// The version of the last one's takedown.
@@ -18,7 +18,7 @@ impl UnmarkedErasures {
     /// Finds those that the marks of the committed `head` do not account for. The first mark
     /// accounts for all, through [`Self::create_edits`].
     pub async fn read(tables: &Tables, head: &Snapshot) -> Result<Self> {
-        if head.bars.last_version == 0 || head.bars.erasure_marks.last_version > 0 {
+        if head.blocklist.last_version == 0 || head.blocklist.erasure_marks.last_version > 0 {
             return Ok(Self { last_version: None });
         }
         let erasures = Erasure::list_unfinished(tables.catalog()).await?;
@@ -28,17 +28,17 @@ impl UnmarkedErasures {
         Ok(Self { last_version: versions.filter(|&version| version <= head.id.version).max() })
     }
 
-    /// Returns the oldest version that may be restored under `bars`, if these erasures limit it. A
+    /// Returns the oldest version that may be restored under `blocklist`, if these erasures limit it. A
     /// lifting has no version and a bar file records none, so either may follow an erasure.
-    pub fn get_min_restorable_version(&self, bars: &Bars) -> Option<u64> {
-        let has_lifting = bars.changes.iter().any(|change| change.bar.is_none());
-        self.last_version.filter(|_| has_lifting || bars.file.is_some())
+    pub fn get_min_restorable_version(&self, blocklist: &Blocklist) -> Option<u64> {
+        let has_lifting = blocklist.changes.iter().any(|change| change.entry.is_none());
+        self.last_version.filter(|_| has_lifting || blocklist.file.is_some())
     }
 
     /// Returns the edits that store that limit in the marks: a mark, and a lifting of no IDs.
-    pub fn create_edits(&self, bars: &Bars) -> Vec<BarEdit> {
-        let Some(version) = self.get_min_restorable_version(bars) else { return Vec::new() };
-        let lifting = Arc::new(BarChange { ids: Vec::new(), bar: None });
-        vec![BarEdit::MarkErasure { version }, BarEdit::Append(lifting)]
+    pub fn create_edits(&self, blocklist: &Blocklist) -> Vec<BlocklistEdit> {
+        let Some(version) = self.get_min_restorable_version(blocklist) else { return Vec::new() };
+        let lifting = Arc::new(BlocklistChange { ids: Vec::new(), entry: None });
+        vec![BlocklistEdit::MarkErasure { version }, BlocklistEdit::Append(lifting)]
     }
 }

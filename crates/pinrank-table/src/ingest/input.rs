@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::budget::{Reservation, UploadBudget};
 use super::received_batch::{ReceivedBatch, SliceSize};
-use crate::LoadedBars;
+use crate::LoadedBlocklist;
 use crate::fingerprint::Fingerprint;
 use crate::segment::{count_list_items, run_cpu_task};
 
@@ -32,7 +32,7 @@ pub(super) enum InputEvent {
 
 pub(crate) struct InputReader<'a> {
     pub schema: Arc<TableSchema>,
-    bars: Option<LoadedBars>,
+    blocklist: Option<LoadedBlocklist>,
     batches: BoxStream<'a, Result<RecordBatch>>,
     received: Option<ReceivedBatch>,
     budget: &'a UploadBudget,
@@ -66,14 +66,14 @@ pub(crate) struct InputSummary {
 impl<'a> InputReader<'a> {
     pub fn new(
         schema: Arc<TableSchema>,
-        bars: Option<LoadedBars>,
+        blocklist: Option<LoadedBlocklist>,
         budget: &'a UploadBudget,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'a,
     ) -> Self {
         let (columns, ids, barred_ids, fingerprint, has_ended) = Default::default();
         Self {
             schema,
-            bars,
+            blocklist,
             batches: batches.boxed(),
             received: None,
             budget,
@@ -142,8 +142,8 @@ impl<'a> InputReader<'a> {
     }
 
     async fn convert_batch(&mut self, batch: RecordBatch, byte_count: u64) -> Result<RecordBatch> {
-        let (schema, bars, first_row_index) =
-            (self.schema.clone(), self.bars.clone(), self.ids.len());
+        let (schema, blocklist, first_row_index) =
+            (self.schema.clone(), self.blocklist.clone(), self.ids.len());
         let conversion = run_cpu_task(byte_count, move || {
             let rows = schema.normalize_columns(&batch, first_row_index)?;
             schema.check_no_records(batch.schema_ref(), &rows, is_reference_record)?;
@@ -151,8 +151,9 @@ impl<'a> InputReader<'a> {
             for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
                 fingerprint.add_column(field.name(), ids, values);
             }
-            let is_allowed =
-                |&id: &i64| bars.as_ref().is_none_or(|bars| bars.find_bar(id).is_none());
+            let is_allowed = |&id: &i64| {
+                blocklist.as_ref().is_none_or(|blocklist| blocklist.find_entry(id).is_none())
+            };
             let is_allowed = BooleanArray::from(Vec::from_iter(ids.iter().map(is_allowed)));
             Ok((rows, fingerprint, is_allowed))
         });

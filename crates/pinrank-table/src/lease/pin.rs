@@ -7,7 +7,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TableId};
 
 use super::range::Registration;
-use crate::{LoadedBars, Snapshot, Tables};
+use crate::{LoadedBlocklist, Snapshot, Tables};
 
 /// The version of a table that a request reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl Pin {
 
     /// Returns the bars that the snapshot may have rows of, if there can be any, and the last version
     /// whose takedowns bind this reader. A later takedown does not affect a running read or a lease.
-    pub async fn load_later_bars(&self) -> Result<Option<(LoadedBars, u64)>> {
+    pub async fn load_later_blocklist(&self) -> Result<Option<(LoadedBlocklist, u64)>> {
         let SnapshotId { table_id, version, .. } = self.snapshot.id;
         if self.start_version <= version {
             return Ok(None);
@@ -80,10 +80,10 @@ impl Pin {
         if head.snapshot.id.table_id != table_id {
             return Err(self.tables.open_log(table_id).create_dropped_error());
         }
-        if head.snapshot.bars.last_version <= version {
+        if head.snapshot.blocklist.last_version <= version {
             return Ok(None);
         }
-        Ok(Some((self.tables.load_bars(&head.snapshot.bars).await?, self.start_version)))
+        Ok(Some((self.tables.load_blocklist(&head.snapshot.blocklist).await?, self.start_version)))
     }
 
     /// Returns the deadline of the lease that selected the snapshot, if there is one.

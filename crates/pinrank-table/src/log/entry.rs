@@ -6,7 +6,7 @@ use pinrank_core::{CommitId, FileId, FileRef, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BarEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
+use crate::{BlocklistEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 
 /// The changes of one commit. [`Snapshot::apply`] applies them in the order of the fields.
 /// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last three.
@@ -31,7 +31,7 @@ pub struct LogEntry {
     pub patch_edits: Vec<PatchEdit>,
     /// The changes of the barred IDs.
     #[serde(skip)]
-    pub bar_edits: Vec<BarEdit>,
+    pub blocklist_edits: Vec<BlocklistEdit>,
     /// The new [`Snapshot::value_key`], if it changes.
     #[serde(skip)]
     pub value_key: Option<FileRef>,
@@ -60,7 +60,7 @@ impl LogEntry {
             added_segments: Vec::new(),
             deleted_rows: Vec::new(),
             patch_edits: Vec::new(),
-            bar_edits: Vec::new(),
+            blocklist_edits: Vec::new(),
             value_key: None,
         }
     }
@@ -121,19 +121,19 @@ impl LogEntry {
             + self.added_segments.len()
             + self.deleted_rows.len()
             + self.patch_edits.len()
-            + self.bar_edits.len()
+            + self.blocklist_edits.len()
     }
 
     /// Iterates over the patch, key and bar files that the entry names, with repetitions.
     pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
-        let bar_files = self.bar_edits.iter().filter_map(|edit| match edit {
-            BarEdit::Compact { file, .. } => Some(*file),
-            BarEdit::Append(_) | BarEdit::MarkErasure { .. } => None,
+        let blocklist_files = self.blocklist_edits.iter().filter_map(|edit| match edit {
+            BlocklistEdit::Compact { file, .. } => Some(*file),
+            BlocklistEdit::Append(_) | BlocklistEdit::MarkErasure { .. } => None,
         });
         patches
             .filter_map(|patch| patch.values.get_required_file())
-            .chain(bar_files)
+            .chain(blocklist_files)
             .chain(self.value_key)
     }
 }

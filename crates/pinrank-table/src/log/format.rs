@@ -14,7 +14,7 @@ use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bars, LogEntry, Patch, PatchEdit, PatchValues, SegmentRef, ShardId, Snapshot};
+use crate::{Blocklist, LogEntry, Patch, PatchEdit, PatchValues, SegmentRef, ShardId, Snapshot};
 
 const FORMAT_VERSION: u8 = 3;
 const MAX_QUICK_CHANGE_COUNT: usize = 64;
@@ -53,14 +53,17 @@ impl PayloadFormat for LogEntry {
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
         );
         let extension = (self.value_key, list_shards(&self.added_segments));
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits), extension))
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.blocklist_edits), extension))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut entry, (patches, bar_edits), (value_key, shards)): (Self, (StoredEdits, _), _) =
-            decode_with_extensions(bytes)?;
+        let (mut entry, (patches, blocklist_edits), (value_key, shards)): (
+            Self,
+            (StoredEdits, _),
+            _,
+        ) = decode_with_extensions(bytes)?;
         set_shards(&mut entry.added_segments, shards);
-        Ok(Self { patch_edits: patches.into_edits()?, bar_edits, value_key, ..entry })
+        Ok(Self { patch_edits: patches.into_edits()?, blocklist_edits, value_key, ..entry })
     }
 }
 
@@ -70,23 +73,23 @@ impl PayloadFormat for Snapshot {
         let patches =
             StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
         let shards = list_shards(self.segments.iter().map(|entry| &entry.segment));
-        let extension = (self.value_key, self.bars.erasure_marks, shards);
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bars), extension))
+        let extension = (self.value_key, self.blocklist.erasure_marks, shards);
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.blocklist), extension))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut snapshot, (patches, mut bars), (value_key, erasure_marks, shards)): (
+        let (mut snapshot, (patches, mut blocklist), (value_key, erasure_marks, shards)): (
             Self,
-            (StoredEdits, Bars),
+            (StoredEdits, Blocklist),
             _,
         ) = decode_with_extensions(bytes)?;
-        bars.erasure_marks = erasure_marks;
+        blocklist.erasure_marks = erasure_marks;
         set_shards(
             snapshot.segments.iter_mut().map(|entry| &mut Arc::make_mut(entry).segment),
             shards,
         );
         let mut snapshot =
-            Self { bars: Arc::new(bars), value_key, ..snapshot }.validate_checkpoint()?;
+            Self { blocklist: Arc::new(blocklist), value_key, ..snapshot }.validate_checkpoint()?;
         for edit in patches.into_edits()? {
             snapshot.edit_patches(&edit).map_err(|error| Error::data_corrupted(error.message))?;
         }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cache::SnapshotCache;
 pub(crate) use self::follower::OpenTables;
 pub use self::heads::HeadSnapshots;
-use crate::{Bars, LogEntry, PatchEdit, PatchList, SegmentRef};
+use crate::{Blocklist, LogEntry, PatchEdit, PatchList, SegmentRef};
 
 /// An entry that changes more segments than this is applied on a blocking thread.
 const MAX_INLINE_CHANGE_COUNT: usize = 64;
@@ -35,7 +35,7 @@ pub struct Snapshot {
     pub summary: VersionSummary,
     /// The IDs that are taken down.
     #[serde(skip)]
-    pub bars: Arc<Bars>,
+    pub blocklist: Arc<Blocklist>,
     /// The file of the key that encrypts new inline patch values. Older formats have none.
     #[serde(skip)]
     pub value_key: Option<FileRef>,
@@ -113,7 +113,7 @@ impl Snapshot {
             schema,
             segments: Vec::new(),
             summary: VersionSummary::default(),
-            bars: Arc::default(),
+            blocklist: Arc::default(),
             value_key: None,
         }
         .into_next(entry)
@@ -185,7 +185,7 @@ impl Snapshot {
         self.segments
             .iter()
             .flat_map(|entry| entry.patches.list_files())
-            .chain(self.bars.file)
+            .chain(self.blocklist.file)
             .chain(self.value_key)
     }
 
@@ -233,11 +233,11 @@ impl Snapshot {
         for edit in &entry.patch_edits {
             self.edit_patches(edit)?;
         }
-        for edit in &entry.bar_edits {
-            let bars = self.bars.apply_edit(edit).ok_or_else(|| {
+        for edit in &entry.blocklist_edits {
+            let blocklist = self.blocklist.apply_edit(edit).ok_or_else(|| {
                 Error::internal(format!("log entry {} compacts absent bars", self.id.version))
             })?;
-            self.bars = Arc::new(bars);
+            self.blocklist = Arc::new(blocklist);
         }
         if let Some(file) = entry.value_key
             && self.value_key.replace(file).is_some()

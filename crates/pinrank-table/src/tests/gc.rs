@@ -228,7 +228,7 @@ async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
     let table_id = node.drop_table(TABLE).await?;
     // The checkpoint may have bars, which only an admin can give up.
     assert_error_code(node.collect_dropped_tables().await, ErrorCode::Unavailable);
-    node.discard_dropped_bars(TABLE, table_id).await?;
+    node.discard_dropped_blocklist(TABLE, table_id).await?;
     node.collect_dropped_tables().await?;
     assert_eq!(cluster.measure_catalog(REGISTRY_PREFIX).await?.0, 0);
     Ok(())

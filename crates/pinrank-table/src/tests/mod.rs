@@ -1,6 +1,6 @@
 //! Tests of the log, leases and garbage collection, on segments that consist only of metadata.
 
-mod dropped_bars;
+mod dropped_blocklist;
 mod expiry;
 mod fixture;
 mod gc;

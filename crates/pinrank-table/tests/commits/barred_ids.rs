@@ -33,7 +33,7 @@ async fn no_write_brings_back_a_barred_id_until_it_is_lifted() {
             );
         }
         assert_eq!(history.last().unwrap().0.barred_ids, [1, 2]);
-        assert_eq!(cluster.get_head().await.bars.file.is_some(), !other_ids.is_empty());
+        assert_eq!(cluster.get_head().await.blocklist.file.is_some(), !other_ids.is_empty());
         assert!(!cluster.stores_blob(&stale_rows[&1]).await, "a barred row was uploaded");
 
         // A new node reads the bars from a checkpoint.

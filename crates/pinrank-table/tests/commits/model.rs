@@ -87,7 +87,7 @@ impl Write {
 
 struct Table {
     rows: Rows,
-    bars: BTreeSet<i64>,
+    blocklist: BTreeSet<i64>,
     versions: BTreeMap<u64, Rows>,
 }
 
@@ -99,7 +99,7 @@ impl Table {
         match write {
             Write::BasedOn(version, write) => {
                 let mut base_rows = write.select_rows(get_rows_at(&self.versions, *version));
-                base_rows.retain(|id, _| !(write.has_predicate() && self.bars.contains(id)));
+                base_rows.retain(|id, _| !(write.has_predicate() && self.blocklist.contains(id)));
                 assert_eq!(
                     write.select_rows(&self.rows),
                     base_rows,
@@ -124,24 +124,24 @@ impl Table {
                     match changed.get_mut(id) {
                         Some(row) if matches!(write, Write::MergeLabels(_)) => row.label = value,
                         Some(row) => row.component = value,
-                        None if self.bars.contains(id) => barred_ids.push(*id),
+                        None if self.blocklist.contains(id) => barred_ids.push(*id),
                         None => absent_ids.push(*id),
                     }
                 }
             }
             Write::AddColumn(..) => {}
-            Write::MergeColumn(_, id, _) if self.bars.contains(id) => barred_ids.push(*id),
+            Write::MergeColumn(_, id, _) if self.blocklist.contains(id) => barred_ids.push(*id),
             Write::MergeColumn(_, id, _) => absent_ids.extend(changed.is_empty().then_some(id)),
             Write::Delete(_) | Write::TakeDown(_) => {
                 if let Write::TakeDown(ids) = write {
-                    self.bars.extend(ids);
+                    self.blocklist.extend(ids);
                 }
                 self.rows.retain(|id, _| !changed.contains_key(id));
                 return (changed.len(), absent_ids, barred_ids);
             }
             Write::LiftTakedown(ids) => {
                 return (
-                    ids.iter().filter(|id| self.bars.remove(id)).count(),
+                    ids.iter().filter(|id| self.blocklist.remove(id)).count(),
                     absent_ids,
                     barred_ids,
                 );
@@ -151,7 +151,8 @@ impl Table {
                 changed = get_rows_at(&self.versions, *version).clone();
             }
         }
-        barred_ids.extend(changed.extract_if(.., |id, _| self.bars.contains(id)).map(|(id, _)| id));
+        barred_ids
+            .extend(changed.extract_if(.., |id, _| self.blocklist.contains(id)).map(|(id, _)| id));
         self.rows.extend(&changed);
         (changed.len(), absent_ids, barred_ids)
     }
@@ -163,7 +164,7 @@ pub fn replay_history(mut history: Vec<(Acknowledgment, Write)>) -> BTreeMap<u64
     history.sort_by_key(|(acknowledgment, _)| (acknowledgment.version, acknowledgment.sequence));
     let mut table = Table {
         rows: Rows::new(),
-        bars: BTreeSet::new(),
+        blocklist: BTreeSet::new(),
         versions: BTreeMap::from([(1, Rows::new())]),
     };
     for (actual, write) in history {

@@ -4,8 +4,8 @@ use pinrank_catalog::{Catalog, encode_value};
 use pinrank_core::{CommitId, FileId, FileRef, GroupId, Result, TableId};
 use pinrank_storage::Storage;
 use pinrank_table::{
-    Bar, BarChange, BarEdit, LogEntry, PackUsage, Patch, PatchEdit, PatchValues, PayloadFormat,
-    Segment, SegmentRef, Snapshot, read_pack_list, write_segment,
+    BlocklistChange, BlocklistEdit, BlocklistEntry, LogEntry, PackUsage, Patch, PatchEdit,
+    PatchValues, PayloadFormat, Segment, SegmentRef, Snapshot, read_pack_list, write_segment,
 };
 
 use crate::fuzzer::fuzz_decoder;
@@ -74,7 +74,7 @@ fn create_history() -> (Snapshot, [LogEntry; 2]) {
     let patch = Patch::new([2, 9].into(), vec![narrow_column], PatchValues::File(third.file));
     let values = PatchValues::Encrypted { key_file: second.file, ciphertext: vec![7; 20].into() };
     let encrypted_patch = Patch::new([3].into(), vec![narrow_column], values);
-    let bar = Some(Bar { version: 1, reason: "court order".into() });
+    let entry = Some(BlocklistEntry { version: 1, reason: "court order".into() });
     let creation = LogEntry {
         commit_id: CommitId([0; 16]),
         schema: Some(schema),
@@ -85,9 +85,9 @@ fn create_history() -> (Snapshot, [LogEntry; 2]) {
             kept_count: 0,
             added: vec![patch, encrypted_patch],
         }],
-        bar_edits: vec![
-            BarEdit::Append(BarChange { ids: vec![3, 9], bar }.into()),
-            BarEdit::MarkErasure { version: 1 },
+        blocklist_edits: vec![
+            BlocklistEdit::Append(BlocklistChange { ids: vec![3, 9], entry }.into()),
+            BlocklistEdit::MarkErasure { version: 1 },
         ],
         value_key: Some(second.file),
         ..LogEntry::new("create")

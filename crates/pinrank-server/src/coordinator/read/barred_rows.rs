@@ -11,7 +11,7 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_rpc::{Caller, Role};
-use pinrank_table::{LoadedBars, Pin, RowSource, Snapshot};
+use pinrank_table::{LoadedBlocklist, Pin, RowSource, Snapshot};
 
 use pinrank_search::scatter::SearchCluster;
 
@@ -20,7 +20,7 @@ const CHUNK_ID_COUNT: usize = 4096;
 
 /// The bars that bind one read, and the last version whose takedowns do. The default has none.
 #[derive(Default)]
-pub(super) struct BarredRows(Option<(LoadedBars, u64)>);
+pub(super) struct BarredRows(Option<(LoadedBlocklist, u64)>);
 
 impl BarredRows {
     /// It costs no I/O for an admin, for the latest version, or for a lease taken on the latest.
@@ -28,7 +28,7 @@ impl BarredRows {
         if caller.role >= Role::Admin {
             return Ok(Self::default());
         }
-        Ok(Self(pin.load_later_bars().await?))
+        Ok(Self(pin.load_later_blocklist().await?))
     }
 
     /// Fails with `PERMISSION_DENIED` if `snapshot` has a barred row that `request` does not
@@ -39,7 +39,7 @@ impl BarredRows {
         snapshot: &Snapshot,
         request: &ReadRequest,
     ) -> Result<()> {
-        let Some((bars, last_version)) = self.0 else { return Ok(()) };
+        let Some((blocklist, last_version)) = self.0 else { return Ok(()) };
         // `describe_table` gives the schema and the row count too.
         if request.scan && request.filter.is_none() && request.limit == Some(0) {
             return Ok(());
@@ -52,7 +52,7 @@ impl BarredRows {
             let predicate = filter.map(|filter| Predicate::parse(&filter, &schema)).transpose()?;
             let predicate =
                 predicate.map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]));
-            let mut chunks = BarredIdChunks { bars, versions, predicate, next_index: None };
+            let mut chunks = BarredIdChunks { blocklist, versions, predicate, next_index: None };
             let mut ids = match ids {
                 Some(ids) => chunks.filter_ids(chunks.select_barred_ids(ids))?,
                 None => chunks.read_chunk(0)?,
@@ -93,7 +93,7 @@ fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
 
 /// The IDs that one of `versions` barred and that `predicate`, which reads no other column, accepts.
 struct BarredIdChunks {
-    bars: LoadedBars,
+    blocklist: LoadedBlocklist,
     versions: RangeInclusive<u64>,
     predicate: Option<Predicate>,
     /// The start of the next chunk, if there is one.
@@ -102,14 +102,14 @@ struct BarredIdChunks {
 
 impl BarredIdChunks {
     fn read_chunk(&mut self, start_index: usize) -> Result<Vec<i64>> {
-        let entries = self.bars.iter_barred_ids(&self.versions, start_index);
+        let entries = self.blocklist.iter_barred_ids(&self.versions, start_index);
         let (ids, next_indexes): (_, Vec<_>) = entries.take(CHUNK_ID_COUNT).unzip();
         self.next_index = next_indexes.get(CHUNK_ID_COUNT - 1).copied();
         self.filter_ids(ids)
     }
 
     fn select_barred_ids(&self, mut ids: Vec<i64>) -> Vec<i64> {
-        ids.retain(|&id| self.bars.is_barred_by(id, &self.versions));
+        ids.retain(|&id| self.blocklist.is_barred_by(id, &self.versions));
         ids
     }
 

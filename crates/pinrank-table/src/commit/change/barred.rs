@@ -9,17 +9,17 @@ use tokio::time::timeout;
 
 use super::id_lookup::intersect_ids;
 use crate::segment::run_cpu_task;
-use crate::{Bars, Tables};
+use crate::{Blocklist, Tables};
 
 /// The longest wait of a takedown for a bar file that is not in memory.
-const BAR_FILE_TIMEOUT: Duration = Duration::from_millis(100);
+const BLOCKLIST_FILE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(in crate::commit) struct BarredIds {
     /// The write's IDs. Each list is ascending.
     id_lists: Vec<Arc<[i64]>>,
     /// The bars of the last rebase.
-    bars: Arc<Bars>,
+    blocklist: Arc<Blocklist>,
     pub ids: BTreeSet<i64>,
 }
 
@@ -30,49 +30,54 @@ impl BarredIds {
 
     /// Finds the barred ones of `ids`, or none if the bar file is late. A takedown must commit while
     /// no fetch worker answers, and barring an ID again is harmless.
-    pub async fn find_known_ids(ids: &Arc<[i64]>, bars: &Arc<Bars>, tables: &Tables) -> Self {
-        let (mut barred, bars, tables) =
-            (Self::new(vec![ids.clone()]), bars.clone(), tables.clone());
+    pub async fn find_known_ids(
+        ids: &Arc<[i64]>,
+        blocklist: &Arc<Blocklist>,
+        tables: &Tables,
+    ) -> Self {
+        let (mut barred, blocklist, tables) =
+            (Self::new(vec![ids.clone()]), blocklist.clone(), tables.clone());
         // The task outlives the timeout, so that the next takedown finds the file in memory.
         let task =
-            tokio::spawn(async move { barred.prepare(&bars, &tables).await.map(|()| barred) });
-        match timeout(BAR_FILE_TIMEOUT, task).await {
+            tokio::spawn(async move { barred.prepare(&blocklist, &tables).await.map(|()| barred) });
+        match timeout(BLOCKLIST_FILE_TIMEOUT, task).await {
             Ok(Ok(Ok(barred))) => barred,
             _ => Self::default(),
         }
     }
 
-    /// Moves to `bars` and returns true, unless that needs their file.
-    pub fn rebase(&mut self, bars: &Arc<Bars>) -> bool {
-        if self.id_lists.is_empty() || Arc::ptr_eq(&self.bars, bars) {
+    /// Moves to `blocklist` and returns true, unless that needs their file.
+    pub fn rebase(&mut self, blocklist: &Arc<Blocklist>) -> bool {
+        if self.id_lists.is_empty() || Arc::ptr_eq(&self.blocklist, blocklist) {
             return true;
         }
-        let Some(changes) = bars.list_changes_since(&self.bars) else { return false };
+        let Some(changes) = blocklist.list_changes_since(&self.blocklist) else { return false };
         for change in changes {
             let shared = self.id_lists.iter().flat_map(|ids| intersect_ids(&change.ids, ids));
             for id in shared.map(|(index, _)| change.ids[index]) {
-                match change.bar {
+                match change.entry {
                     Some(_) => self.ids.insert(id),
                     None => self.ids.remove(&id),
                 };
             }
         }
-        self.bars = bars.clone();
+        self.blocklist = blocklist.clone();
         true
     }
 
-    /// Moves to `bars`, which belong to a committed snapshot.
-    pub async fn prepare(&mut self, bars: &Arc<Bars>, tables: &Tables) -> Result<()> {
-        if self.rebase(bars) {
+    /// Moves to `blocklist`, which belong to a committed snapshot.
+    pub async fn prepare(&mut self, blocklist: &Arc<Blocklist>, tables: &Tables) -> Result<()> {
+        if self.rebase(blocklist) {
             return Ok(());
         }
-        let (loaded, id_lists) = (tables.load_bars(bars).await?, self.id_lists.clone());
+        let (loaded, id_lists) = (tables.load_blocklist(blocklist).await?, self.id_lists.clone());
         let byte_count = id_lists.iter().map(|ids| size_of_val(&**ids) as u64).sum();
         let find_barred = move || {
             let ids = id_lists.iter().flat_map(|ids| ids.iter().copied());
-            Ok(ids.filter(|&id| loaded.find_bar(id).is_some()).collect())
+            Ok(ids.filter(|&id| loaded.find_entry(id).is_some()).collect())
         };
-        (self.ids, self.bars) = (run_cpu_task(byte_count, find_barred).await?, bars.clone());
+        (self.ids, self.blocklist) =
+            (run_cpu_task(byte_count, find_barred).await?, blocklist.clone());
         Ok(())
     }
 }

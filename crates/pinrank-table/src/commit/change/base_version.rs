@@ -219,13 +219,13 @@ impl BaseVersion {
 
     /// Returns whether `rows` are known to equal those of the base, without I/O.
     pub fn is_verified(&self, rows: &RowSet) -> bool {
-        let keeps_bars = self.barred_hashes.is_empty()
+        let keeps_blocklist = self.barred_hashes.is_empty()
             || rows
                 .snapshot
-                .bars
-                .list_changes_since(&self.verified.snapshot.bars)
-                .is_some_and(|changes| changes.iter().all(|change| change.bar.is_some()));
-        keeps_bars && rows.is_identical(&self.verified)
+                .blocklist
+                .list_changes_since(&self.verified.snapshot.blocklist)
+                .is_some_and(|changes| changes.iter().all(|change| change.entry.is_some()));
+        keeps_blocklist && rows.is_identical(&self.verified)
     }
 
     /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.
@@ -255,8 +255,8 @@ impl BaseVersion {
                 }
             }
             if rows.has_filter && !old.is_empty() {
-                let bars = self.pin.tables().load_bars(&rows.snapshot.bars).await?;
-                barred_hashes.extend(old.extract_if(|&id, _| bars.find_bar(id).is_some()));
+                let blocklist = self.pin.tables().load_blocklist(&rows.snapshot.blocklist).await?;
+                barred_hashes.extend(old.extract_if(|&id, _| blocklist.find_entry(id).is_some()));
             }
             if let Some(id) = find_changed_id(self.pin.tables().storage(), &old, &new).await? {
                 let version = rows.snapshot.id.version;

@@ -36,10 +36,12 @@ use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
 use crate::commit::write_lock::STALE_COUNT_TO_EXCLUDE_WRITES;
 use crate::commit::{Mutation, TableWriter};
-use crate::compaction::{BarCompaction, PatchCompaction};
+use crate::compaction::{BlocklistCompaction, PatchCompaction};
 use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;
-use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
+use crate::{
+    BlocklistChange, BlocklistEdit, BlocklistEntry, LogEntry, Pin, Snapshot, SnapshotSelector,
+};
 
 /// A delete must commit without a worker, so it waits only this long for the value key.
 const DELETE_KEY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -74,7 +76,7 @@ enum TableEdit {
     Schema(Arc<TableSchema>),
     Restore(Box<Restoration>),
     Patches(Vec<PatchCompaction>),
-    Bars(BarCompaction),
+    Blocklist(BlocklistCompaction),
     Erasure(UnmarkedErasures),
 }
 
@@ -110,9 +112,9 @@ impl Change {
             Mutation::CompactPatches { segments } => TableEdit::Patches(
                 PatchCompaction::write_all(context, &files, snapshot, segments).await?,
             ),
-            Mutation::CompactBars => {
-                TableEdit::Bars(BarCompaction::write(&context.tables, &files, snapshot).await?)
-            }
+            Mutation::CompactBlocklist => TableEdit::Blocklist(
+                BlocklistCompaction::write(&context.tables, &files, snapshot).await?,
+            ),
             Mutation::TakeDown { is_erasure: true, .. } => {
                 TableEdit::Erasure(UnmarkedErasures::read(&context.tables, snapshot).await?)
             }
@@ -183,7 +185,7 @@ impl Change {
         if let Mutation::TakeDown { .. } = *self.request.mutation {
             self.barred = BarredIds::default();
         }
-        self.barred.prepare(&snapshot.bars, &context.tables).await?;
+        self.barred.prepare(&snapshot.blocklist, &context.tables).await?;
         if let Some(id) = self.find_lifted_id() {
             return Err(Error::unavailable(format!(
                 "the takedown of ID {id} was lifted during the write; repeat the write"
@@ -200,7 +202,8 @@ impl Change {
         if let Mutation::TakeDown { ids, is_erasure: false, .. } = &*self.request.mutation
             && self.parts.iter().all(|part| part.matches.count_rows() == 0)
         {
-            self.barred = BarredIds::find_known_ids(ids, &snapshot.bars, &context.tables).await;
+            self.barred =
+                BarredIds::find_known_ids(ids, &snapshot.blocklist, &context.tables).await;
         }
         if let Some(mut base) = self.base.take() {
             if matches!(self.edit, TableEdit::Schema(_))
@@ -240,7 +243,7 @@ impl Change {
         let recent = &self.writer.recent_segments;
         let has_matches = self.schema == snapshot.schema
             && self.has_usable_key(snapshot)
-            && self.barred.rebase(&snapshot.bars)
+            && self.barred.rebase(&snapshot.blocklist)
             && self.find_lifted_id().is_none()
             && self.parts.iter_mut().all(|part| part.matches.rebase(snapshot, recent));
         if !has_matches {
@@ -249,7 +252,7 @@ impl Change {
         self.equal_rows = self.equal_rows.take().filter(|rows| self.has_rows(rows, snapshot));
         (self.equal_rows.is_some() || self.parts.iter().all(Part::has_copies))
             && self.base.as_ref().is_none_or(|base| base.is_verified(&self.list_rows(snapshot)))
-            && !matches!(&self.edit, TableEdit::Restore(restoration) if !Arc::ptr_eq(&restoration.bars, &snapshot.bars))
+            && !matches!(&self.edit, TableEdit::Restore(restoration) if !Arc::ptr_eq(&restoration.blocklist, &snapshot.blocklist))
     }
 
     /// Returns the effect on `snapshot`, that of the last rebase, if `version` commits it.
@@ -269,8 +272,8 @@ impl Change {
                     .auxiliary_files
                     .extend(compactions.iter().filter_map(PatchCompaction::get_file));
             }
-            TableEdit::Bars(compaction) => {
-                entry.bar_edits.extend(compaction.create_edit(snapshot));
+            TableEdit::Blocklist(compaction) => {
+                entry.blocklist_edits.extend(compaction.create_edit(snapshot));
                 proposal.auxiliary_files.push(compaction.file);
             }
         }
@@ -288,11 +291,13 @@ impl Change {
             key.propose(has_rows || is_required, &mut proposal);
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
-        let mut change_bars = |ids: &[i64], bar| {
-            entry.bar_edits.extend(
-                (!ids.is_empty())
-                    .then(|| BarEdit::Append(Arc::new(BarChange { ids: ids.to_vec(), bar }))),
-            );
+        let mut change_blocklist = |ids: &[i64], new_entry| {
+            entry.blocklist_edits.extend((!ids.is_empty()).then(|| {
+                BlocklistEdit::Append(Arc::new(BlocklistChange {
+                    ids: ids.to_vec(),
+                    entry: new_entry,
+                }))
+            }));
         };
         match mutation {
             Mutation::Upsert(_) => acknowledgment.set_barred_ids(&barred_ids),
@@ -304,16 +309,18 @@ impl Change {
             }
             Mutation::TakeDown { ids, reason, is_erasure } => {
                 if barred_ids.len() < ids.len() {
-                    change_bars(ids, Some(Bar { version, reason: reason.clone() }));
+                    change_blocklist(ids, Some(BlocklistEntry { version, reason: reason.clone() }));
                 }
                 if let TableEdit::Erasure(unmarked) = &self.edit {
-                    entry.bar_edits.extend(unmarked.create_edits(&snapshot.bars));
+                    entry.blocklist_edits.extend(unmarked.create_edits(&snapshot.blocklist));
                 }
-                entry.bar_edits.extend(is_erasure.then_some(BarEdit::MarkErasure { version }));
+                entry
+                    .blocklist_edits
+                    .extend(is_erasure.then_some(BlocklistEdit::MarkErasure { version }));
             }
             Mutation::LiftTakedown { .. } => {
                 acknowledgment.row_count = barred_ids.len() as u64;
-                change_bars(&barred_ids, None);
+                change_blocklist(&barred_ids, None);
             }
             _ => {}
         }

@@ -11,14 +11,14 @@ use super::proposal::Proposal;
 use crate::commit::TableWriter;
 use crate::gc::UnmarkedErasures;
 use crate::keys::TableKeys;
-use crate::{Bars, LogEntry, Pin, Snapshot};
+use crate::{Blocklist, LogEntry, Pin, Snapshot};
 
 pub(in crate::commit) struct Restoration {
     pub pin: Pin,
     /// Holds while the files of the pinned version exist.
     pub guard: Compare,
     /// The bars that `target` obeys.
-    pub bars: Arc<Bars>,
+    pub blocklist: Arc<Blocklist>,
     target: Snapshot,
     /// The IDs whose rows `target` lacks, ascending.
     barred_ids: Vec<i64>,
@@ -29,8 +29,8 @@ impl Restoration {
     pub async fn prepare(writer: &TableWriter, pin: Pin, head: &Snapshot) -> Result<Self> {
         let (tables, source) = (&writer.context.tables, pin.snapshot());
         let min_version = (UnmarkedErasures::read(tables, head).await?)
-            .get_min_restorable_version(&head.bars)
-            .unwrap_or(head.bars.erasure_marks.min_restorable_version);
+            .get_min_restorable_version(&head.blocklist)
+            .unwrap_or(head.blocklist.erasure_marks.min_restorable_version);
         if source.id.version < min_version {
             return Err(Error::conflict(format!(
                 "version {} cannot be restored: it precedes the erasure at version {min_version}, \
@@ -40,13 +40,14 @@ impl Restoration {
         }
         let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
         let mut ids = Arc::default();
-        if head.bars.last_version > source.id.version {
-            let (bars, version) = (tables.load_bars(&head.bars).await?, source.id.version);
+        if head.blocklist.last_version > source.id.version {
+            let (blocklist, version) =
+                (tables.load_blocklist(&head.blocklist).await?, source.id.version);
             let list_later_ids = move || {
-                Ok(bars
-                    .list_bars()
+                Ok(blocklist
+                    .list_entries()
                     .into_iter()
-                    .filter(|(_, bar)| bar.version > version)
+                    .filter(|(_, entry)| entry.version > version)
                     .map(|(id, _)| id)
                     .collect())
             };
@@ -61,7 +62,7 @@ impl Restoration {
         let target = source.apply(&LogEntry { deleted_rows, ..LogEntry::new("restore") })?;
         let ids = matches.get_ids().iter().zip(matches.list_id_presence());
         let barred_ids = ids.filter(|&(_, is_present)| is_present).map(|(&id, _)| id).collect();
-        Ok(Self { pin, guard, bars: head.bars.clone(), target, barred_ids })
+        Ok(Self { pin, guard, blocklist: head.blocklist.clone(), target, barred_ids })
     }
 
     pub fn create_proposal(&self, head: &Snapshot) -> Proposal {

@@ -84,7 +84,7 @@ pub(in crate::commit) fn depends_on_state(request: &WriteRequest) -> bool {
             | Mutation::LiftTakedown { .. }
             | Mutation::Compact { .. }
             | Mutation::CompactPatches { .. }
-            | Mutation::CompactBars
+            | Mutation::CompactBlocklist
             | Mutation::ReplaceValueKey
     );
     !is_unconditional || request.base_version.is_some()

@@ -12,7 +12,7 @@ use pinrank_core::{Error, FileId, FileRef, Result};
 use pinrank_storage::Storage;
 use serde::{Deserialize, Serialize};
 
-use super::{Bar, PageKey, get_page_key};
+use super::{BlocklistEntry, PageKey, get_page_key};
 
 /// A magic number, then format version 1 as a little-endian `u32`. Postcard follows.
 const HEADER: &[u8] = b"PRBR\x01\0\0\0";
@@ -22,13 +22,13 @@ const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const FILTER_BITS_PER_ID: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct BarFile {
+pub(crate) struct BlocklistFile {
     /// The distinct bars.
-    bars: Vec<Bar>,
+    entries: Vec<BlocklistEntry>,
     /// Ascending and unique.
     ids: Vec<i64>,
-    /// For each ID, an index into `bars`.
-    bar_indexes: Vec<u32>,
+    /// For each ID, an index into `entries`.
+    entry_indexes: Vec<u32>,
     /// A Bloom filter of `ids` with one hash function.
     #[serde(skip)]
     filter: Vec<u64>,
@@ -37,17 +37,17 @@ pub(crate) struct BarFile {
     page_order: OnceLock<Vec<u32>>,
 }
 
-impl BarFile {
-    /// Encodes `bars`, which are sorted by ID.
-    pub fn encode(bars: &[(i64, &Bar)]) -> Result<Bytes> {
+impl BlocklistFile {
+    /// Encodes `entries`, which are sorted by ID.
+    pub fn encode(entries: &[(i64, &BlocklistEntry)]) -> Result<Bytes> {
         let (mut file, mut indexes) = (Self::default(), HashMap::new());
-        for &(id, bar) in bars {
-            let index = *indexes.entry(std::ptr::from_ref(bar)).or_insert_with(|| {
-                file.bars.push(bar.clone());
-                file.bars.len() as u32 - 1
+        for &(id, entry) in entries {
+            let index = *indexes.entry(std::ptr::from_ref(entry)).or_insert_with(|| {
+                file.entries.push(entry.clone());
+                file.entries.len() as u32 - 1
             });
             file.ids.push(id);
-            file.bar_indexes.push(index);
+            file.entry_indexes.push(index);
         }
         postcard::to_extend(&file, HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
     }
@@ -58,8 +58,8 @@ impl BarFile {
         };
         let mut file: Self = postcard::from_bytes(body).map_err(Error::data_corrupted)?;
         let is_consistent = file.ids.is_sorted()
-            && file.ids.len() == file.bar_indexes.len()
-            && file.bar_indexes.iter().all(|&index| (index as usize) < file.bars.len());
+            && file.ids.len() == file.entry_indexes.len()
+            && file.entry_indexes.iter().all(|&index| (index as usize) < file.entries.len());
         if !is_consistent {
             return Err(Error::data_corrupted("the IDs do not match their bars"));
         }
@@ -71,32 +71,33 @@ impl BarFile {
         Ok(file)
     }
 
-    pub fn find_bar(&self, id: i64) -> Option<&Bar> {
+    pub fn find_entry(&self, id: i64) -> Option<&BlocklistEntry> {
         let (word_index, bit) = self.locate_filter_bit(id);
         self.filter.get(word_index).filter(|&word| word & bit != 0)?;
-        Some(&self.bars[self.bar_indexes[self.ids.binary_search(&id).ok()?] as usize])
+        Some(&self.entries[self.entry_indexes[self.ids.binary_search(&id).ok()?] as usize])
     }
 
     pub fn count_ids(&self) -> usize {
         self.ids.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (i64, &Bar)> {
+    pub fn iter(&self) -> impl Iterator<Item = (i64, &BlocklistEntry)> {
         self.iter_from(0)
     }
 
-    pub fn iter_from(&self, start_index: usize) -> impl Iterator<Item = (i64, &Bar)> {
-        let bars = self.bar_indexes[start_index..].iter().map(|&index| &self.bars[index as usize]);
-        self.ids[start_index..].iter().copied().zip(bars)
+    pub fn iter_from(&self, start_index: usize) -> impl Iterator<Item = (i64, &BlocklistEntry)> {
+        let entries =
+            self.entry_indexes[start_index..].iter().map(|&index| &self.entries[index as usize]);
+        self.ids[start_index..].iter().copied().zip(entries)
     }
 
     /// Blocks. Iterates by page key, from `first_key` on.
     pub fn iter_in_page_order(
         &self,
         first_key: Option<PageKey<'_>>,
-    ) -> impl Iterator<Item = (i64, &Bar)> + use<'_> {
+    ) -> impl Iterator<Item = (i64, &BlocklistEntry)> + use<'_> {
         let get_entry = |&index: &u32| {
-            (self.ids[index as usize], &self.bars[self.bar_indexes[index as usize] as usize])
+            (self.ids[index as usize], &self.entries[self.entry_indexes[index as usize] as usize])
         };
         let order = self.page_order.get_or_init(|| {
             let mut order = Vec::from_iter(0..self.ids.len() as u32);
@@ -122,13 +123,16 @@ impl BarFile {
 }
 
 /// The bar files that this node has used recently.
-pub(crate) struct BarFileCache(Cache<FileId, Arc<BarFile>>);
+pub(crate) struct BlocklistFileCache(Cache<FileId, Arc<BlocklistFile>>);
 
-impl BarFileCache {
+impl BlocklistFileCache {
     pub fn new() -> Self {
-        let compute_weight = |_: &_, file: &Arc<BarFile>| {
-            let reason_bytes: usize =
-                file.bars.iter().map(|bar| size_of::<Bar>() + bar.reason.len()).sum();
+        let compute_weight = |_: &_, file: &Arc<BlocklistFile>| {
+            let reason_bytes: usize = file
+                .entries
+                .iter()
+                .map(|entry| size_of::<BlocklistEntry>() + entry.reason.len())
+                .sum();
             (file.ids.len() * 18 + reason_bytes).min(CACHE_BYTES as usize) as u32
         };
         let builder = Cache::builder()
@@ -137,10 +141,10 @@ impl BarFileCache {
         Self(builder.max_capacity(CACHE_BYTES.into()).weigher(compute_weight).build())
     }
 
-    pub async fn read_file(&self, storage: &Storage, file: FileRef) -> Result<Arc<BarFile>> {
+    pub async fn read_file(&self, storage: &Storage, file: FileRef) -> Result<Arc<BlocklistFile>> {
         let read = async {
             let bytes = storage.read_file(&file).await?;
-            run_blocking(move || BarFile::decode(&bytes).map(Arc::new)).await
+            run_blocking(move || BlocklistFile::decode(&bytes).map(Arc::new)).await
         };
         let result = self.0.try_get_with(file.id, read).await.map_err(Arc::unwrap_or_clone);
         result.map_err(|error| error.with_context(format_args!("bar file {}", file.id)))

@@ -6,21 +6,21 @@ use futures::TryStreamExt;
 use pinrank_core::api::TakedownGap;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
 
-use super::{BarEdit, Bars, LoadedBars};
+use super::{Blocklist, BlocklistEdit, LoadedBlocklist};
 use crate::Tables;
 use crate::log::TableLog;
 
 /// The bars of a dropped table.
-pub struct DroppedBars {
+pub struct DroppedBlocklist {
     /// Those that could be read.
-    pub bars: LoadedBars,
+    pub blocklist: LoadedBlocklist,
     /// Set if others may exist.
     pub gap: Option<TakedownGap>,
 }
 
 #[derive(Default)]
 struct Replay {
-    bars: Bars,
+    blocklist: Blocklist,
     gap: Option<TakedownGap>,
 }
 
@@ -39,9 +39,10 @@ impl Replay {
         for (&version, record) in view.checkpoints.range(base_version..).rev() {
             match record.payload.read(&log.storage).await {
                 Ok(snapshot) => {
-                    let Bars { file, ref changes, last_version, .. } = *snapshot.bars;
+                    let Blocklist { file, ref changes, last_version, .. } = *snapshot.blocklist;
                     let changes = changes.clone();
-                    self.bars = Bars { file, changes, last_version, ..Bars::default() };
+                    self.blocklist =
+                        Blocklist { file, changes, last_version, ..Blocklist::default() };
                     start_version = Some(version);
                     break;
                 }
@@ -61,9 +62,9 @@ impl Replay {
             }
             match record.payload.read(&log.storage).await {
                 Ok(entry) => {
-                    for edit in entry.bar_edits {
-                        if let BarEdit::Append(change) = edit {
-                            self.bars.changes.push(change);
+                    for edit in entry.blocklist_edits {
+                        if let BlocklistEdit::Append(change) = edit {
+                            self.blocklist.changes.push(change);
                         }
                     }
                 }
@@ -75,8 +76,8 @@ impl Replay {
 
     /// Returns an upper bound of the versions of the bars in the file.
     fn get_last_stored_version(&self) -> u64 {
-        let first_bar = self.bars.changes.iter().find_map(|change| change.bar.as_ref());
-        self.bars.last_version.min(first_bar.map_or(u64::MAX, |bar| bar.version - 1))
+        let first_entry = self.blocklist.changes.iter().find_map(|change| change.entry.as_ref());
+        self.blocklist.last_version.min(first_entry.map_or(u64::MAX, |entry| entry.version - 1))
     }
 }
 
@@ -87,23 +88,26 @@ fn create_collected_error() -> Error {
 
 impl Tables {
     /// Fails only if the catalog does. An unreadable file becomes the gap.
-    pub(super) async fn replay_bars(&self, table_id: TableId) -> Result<DroppedBars> {
+    pub(super) async fn replay_blocklist(&self, table_id: TableId) -> Result<DroppedBlocklist> {
         let mut replay = Replay::default();
         match replay.read_log(&self.open_log(table_id)).await {
             Err(error) if error.code == ErrorCode::NotFound => {
                 let cause = create_collected_error().message;
                 let gap = Some(TakedownGap { last_version: None, cause });
-                return Ok(DroppedBars { bars: LoadedBars::default(), gap });
+                return Ok(DroppedBlocklist { blocklist: LoadedBlocklist::default(), gap });
             }
             outcome => outcome?,
         }
         let mut file = Arc::default();
-        if let Some(reference) = replay.bars.file {
-            match self.inner.bar_files.read_file(self.storage(), reference).await {
+        if let Some(reference) = replay.blocklist.file {
+            match self.inner.blocklist_files.read_file(self.storage(), reference).await {
                 Ok(contents) => file = contents,
                 Err(error) => replay.extend_gap(replay.get_last_stored_version(), &error),
             }
         }
-        Ok(DroppedBars { bars: LoadedBars { bars: replay.bars.into(), file }, gap: replay.gap })
+        Ok(DroppedBlocklist {
+            blocklist: LoadedBlocklist { blocklist: replay.blocklist.into(), file },
+            gap: replay.gap,
+        })
     }
 }

@@ -18,7 +18,7 @@ use pinrank_core::{Error, ErrorCode, FileRef, Result, TableId};
 use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
-use super::{BarFile, DroppedBars, LoadedBars};
+use super::{BlocklistFile, DroppedBlocklist, LoadedBlocklist};
 use crate::Tables;
 use crate::keys::{DROPPED_TABLE_PREFIX, TableKeys, parse_key_suffix};
 use crate::log::{MAX_INLINE_BYTES, PayloadUpload};
@@ -28,11 +28,11 @@ pub(crate) struct DroppedRecord {
     pub name: String,
     dropped_at: DateTime<Utc>,
     /// `None` until the bars are copied.
-    stored: Option<StoredBars>,
+    stored: Option<StoredBlocklist>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredBars {
+struct StoredBlocklist {
     id_count: u64,
     location: Location,
 }
@@ -61,23 +61,30 @@ impl DroppedRecord {
 
 impl Tables {
     /// Returns the bars that table `name` with `table_id` had when it was dropped.
-    pub async fn load_dropped_bars(&self, name: &str, table_id: TableId) -> Result<DroppedBars> {
+    pub async fn load_dropped_blocklist(
+        &self,
+        name: &str,
+        table_id: TableId,
+    ) -> Result<DroppedBlocklist> {
         let mut replayed = None;
         loop {
             let (record, _) = self.read_dropped_record(name, table_id).await?;
             // A replay is valid only if no collection has started beside it.
             let file = match (record.stored.map(|stored| stored.location), replayed) {
-                (Some(Location::Inline(bytes)), _) => Arc::new(BarFile::decode(&bytes)?),
+                (Some(Location::Inline(bytes)), _) => Arc::new(BlocklistFile::decode(&bytes)?),
                 (Some(Location::File(file)), _) => {
-                    self.inner.bar_files.read_file(self.storage(), file).await?
+                    self.inner.blocklist_files.read_file(self.storage(), file).await?
                 }
-                (None, Some(bars)) => return Ok(bars),
+                (None, Some(blocklist)) => return Ok(blocklist),
                 (None, None) => {
-                    replayed = Some(self.replay_bars(table_id).await?);
+                    replayed = Some(self.replay_blocklist(table_id).await?);
                     continue;
                 }
             };
-            return Ok(DroppedBars { bars: LoadedBars { bars: Arc::default(), file }, gap: None });
+            return Ok(DroppedBlocklist {
+                blocklist: LoadedBlocklist { blocklist: Arc::default(), file },
+                gap: None,
+            });
         }
     }
 
@@ -100,11 +107,11 @@ impl Tables {
         let DroppedRecord { name, dropped_at, stored } = entry.decode_record()?;
         let (id_count, gap) = match stored {
             Some(stored) => (stored.id_count, None),
-            None => match self.load_dropped_bars(&name, table_id).await {
+            None => match self.load_dropped_blocklist(&name, table_id).await {
                 Err(error) if error.code == ErrorCode::NotFound => (0, None),
                 outcome => {
-                    let DroppedBars { bars, gap } = outcome?;
-                    (run_blocking(move || Ok(bars.count_ids() as u64)).await?, gap)
+                    let DroppedBlocklist { blocklist, gap } = outcome?;
+                    (run_blocking(move || Ok(blocklist.count_ids() as u64)).await?, gap)
                 }
             },
         };
@@ -113,7 +120,7 @@ impl Tables {
     }
 
     /// Deletes the kept bars of table `name` with `table_id`, and lets its files be collected.
-    pub async fn discard_dropped_bars(&self, name: &str, table_id: TableId) -> Result<()> {
+    pub async fn discard_dropped_blocklist(&self, name: &str, table_id: TableId) -> Result<()> {
         let mut stored = Some(self.read_dropped_record(name, table_id).await?);
         while let Some((record, revision)) = stored
             && !self.delete_dropped_record(table_id, &record, revision).await?
@@ -125,11 +132,11 @@ impl Tables {
     }
 
     /// Copies the bars of a dropped table to its record. The table may be collected after `Ok`.
-    pub(crate) async fn store_dropped_bars(&self, table_id: TableId) -> Result<()> {
+    pub(crate) async fn store_dropped_blocklist(&self, table_id: TableId) -> Result<()> {
         while let Some((record, revision)) = self.find_dropped_record(table_id).await?
             && record.stored.is_none()
         {
-            let DroppedBars { bars, gap } = self.replay_bars(table_id).await?;
+            let DroppedBlocklist { blocklist, gap } = self.replay_blocklist(table_id).await?;
             if let Some(TakedownGap { cause, .. }) = gap {
                 if self.find_dropped_record(table_id).await?.is_some_and(|new| new.1 == revision) {
                     return Err(Error::unavailable(format!(
@@ -140,15 +147,16 @@ impl Tables {
                 }
                 continue;
             }
-            let encode_bars = move || Ok((bars.count_ids() as u64, bars.encode_file()?));
-            let (id_count, bytes) = run_blocking(encode_bars).await?;
+            let encode_blocklist =
+                move || Ok((blocklist.count_ids() as u64, blocklist.encode_file()?));
+            let (id_count, bytes) = run_blocking(encode_blocklist).await?;
             if id_count == 0 {
                 self.delete_dropped_record(table_id, &record, revision).await?;
                 continue;
             }
-            let (location, upload) = self.write_bar_contents(bytes).await?;
+            let (location, upload) = self.write_blocklist_contents(bytes).await?;
             let record =
-                DroppedRecord { stored: Some(StoredBars { id_count, location }), ..record };
+                DroppedRecord { stored: Some(StoredBlocklist { id_count, location }), ..record };
             let key = TableKeys(table_id).dropped_key();
             let put = Operation::put(&key, encode_record(&record));
             let transaction = Transaction::new([Compare::mod_revision(key, revision)], [put]);
@@ -158,7 +166,7 @@ impl Tables {
     }
 
     /// Lists the files of the kept bars.
-    pub(crate) async fn list_dropped_bar_files(&self) -> Result<Vec<FileRef>> {
+    pub(crate) async fn list_dropped_blocklist_files(&self) -> Result<Vec<FileRef>> {
         let mut files = Vec::new();
         for entry in self.catalog().list(DROPPED_TABLE_PREFIX).await?.entries {
             files.extend(entry.decode_record::<DroppedRecord>()?.get_file());
@@ -166,7 +174,7 @@ impl Tables {
         Ok(files)
     }
 
-    async fn write_bar_contents(&self, bytes: Bytes) -> Result<(Location, PayloadUpload)> {
+    async fn write_blocklist_contents(&self, bytes: Bytes) -> Result<(Location, PayloadUpload)> {
         if bytes.len() <= MAX_INLINE_BYTES {
             return Ok((Location::Inline(bytes), PayloadUpload(None)));
         }

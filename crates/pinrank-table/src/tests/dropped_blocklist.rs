@@ -10,25 +10,28 @@ use pinrank_storage::LiveFiles;
 use super::fixture::*;
 use super::gc::lose_file;
 use crate::keys::{REGISTRY_PREFIX, TableKeys};
-use crate::{Bar, BarChange, BarEdit, Tables};
+use crate::{BlocklistChange, BlocklistEdit, BlocklistEntry, Tables};
 
 /// Too many IDs for a catalog value.
 const MANY_IDS: Range<i64> = 100..50_100;
 
 /// Bars or lifts `ids`, and returns the version.
-async fn change_bars(cluster: &Cluster, ids: Range<i64>, is_barred: bool) -> Result<u64> {
+async fn change_blocklist(cluster: &Cluster, ids: Range<i64>, is_barred: bool) -> Result<u64> {
     let mut draft = Draft::begin(&cluster.node).await?;
     let version = draft.base.id.version + 1;
-    let bar = is_barred.then(|| Bar { version, reason: "lawsuit".into() });
+    let entry = is_barred.then(|| BlocklistEntry { version, reason: "lawsuit".into() });
     draft.entry.operation = if is_barred { "take_down" } else { "lift_takedown" }.into();
-    draft.entry.bar_edits.push(BarEdit::Append(Arc::new(BarChange { ids: ids.collect(), bar })));
+    draft
+        .entry
+        .blocklist_edits
+        .push(BlocklistEdit::Append(Arc::new(BlocklistChange { ids: ids.collect(), entry })));
     draft.commit().await.and(Ok(version))
 }
 
 /// Returns the kept IDs, and the last version of the gap if there is one.
 async fn read_kept_ids(node: &Tables, id: TableId) -> Result<(Vec<i64>, Option<Option<u64>>)> {
-    let dropped = node.load_dropped_bars(TABLE, id).await?;
-    let ids = dropped.bars.list_bars().into_iter().map(|(id, _)| id).collect();
+    let dropped = node.load_dropped_blocklist(TABLE, id).await?;
+    let ids = dropped.blocklist.list_entries().into_iter().map(|(id, _)| id).collect();
     Ok((ids, dropped.gap.map(|gap| gap.last_version)))
 }
 
@@ -37,10 +40,10 @@ async fn bars_outlive_the_collection_until_they_are_discarded() -> Result<()> {
     for (ids, file_count) in [(100..103, 0), (MANY_IDS, 1)] {
         let cluster = Cluster::start(HEAD_ONLY).await?;
         cluster.append_segment(1).await?;
-        change_bars(&cluster, 99..101, true).await?;
+        change_blocklist(&cluster, 99..101, true).await?;
         cluster.node.collect_garbage(TABLE).await?;
-        change_bars(&cluster, ids.clone(), true).await?;
-        change_bars(&cluster, 99..100, false).await?;
+        change_blocklist(&cluster, ids.clone(), true).await?;
+        change_blocklist(&cluster, 99..100, false).await?;
         let table_id = cluster.node.drop_table(TABLE).await?;
         let (node, expected) = (cluster.start_node(), (Vec::from_iter(ids), None));
         assert!(read_kept_ids(&node, table_id).await? == expected);
@@ -51,8 +54,11 @@ async fn bars_outlive_the_collection_until_they_are_discarded() -> Result<()> {
         assert!(read_kept_ids(&node, table_id).await? == expected);
         assert_eq!(node.list_dropped_tables().await?[0].id_count, expected.0.len() as u64);
 
-        assert_error_code(node.discard_dropped_bars("other", table_id).await, ErrorCode::NotFound);
-        node.discard_dropped_bars(TABLE, table_id).await?;
+        assert_error_code(
+            node.discard_dropped_blocklist("other", table_id).await,
+            ErrorCode::NotFound,
+        );
+        node.discard_dropped_blocklist(TABLE, table_id).await?;
         assert_eq!(node.list_dropped_tables().await?, []);
         assert_eq!(cluster.assert_no_orphans().await?, 0);
     }
@@ -63,12 +69,12 @@ async fn bars_outlive_the_collection_until_they_are_discarded() -> Result<()> {
 async fn unreadable_file_is_a_gap_and_delays_the_collection() -> Result<()> {
     for is_checkpoint in [false, true] {
         let cluster = Cluster::start(HEAD_ONLY).await?;
-        change_bars(&cluster, 1..2, true).await?;
-        let lost_version = change_bars(&cluster, MANY_IDS, true).await?;
+        change_blocklist(&cluster, 1..2, true).await?;
+        let lost_version = change_blocklist(&cluster, MANY_IDS, true).await?;
         if is_checkpoint {
             cluster.node.collect_garbage(TABLE).await?;
         }
-        change_bars(&cluster, 2..3, true).await?;
+        change_blocklist(&cluster, 2..3, true).await?;
         for file in cluster.node.list_live_files().await?.file_lists.concat() {
             lose_file(&cluster, file).await?;
         }
@@ -88,7 +94,7 @@ async fn bar_file_is_not_written_beside_the_previous_release() -> Result<()> {
     let (node, mut table_ids) = (&cluster.node, Vec::new());
     for _ in 0..2 {
         assert!(cluster.create_table(TABLE, HEAD_ONLY).await?);
-        change_bars(&cluster, MANY_IDS, true).await?;
+        change_blocklist(&cluster, MANY_IDS, true).await?;
         table_ids.push(node.drop_table(TABLE).await?);
     }
     assert!(node.collect_dropped_tables().await.is_err());

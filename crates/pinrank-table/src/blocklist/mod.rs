@@ -1,4 +1,5 @@
-//! Bars: the IDs that `take_down` keeps out of a table until an admin lifts them.
+//! The blocklist: the IDs that `take_down` keeps out of a table until an admin lifts them. The
+//! manual calls an entry a bar, and its ID barred.
 //!
 //! A snapshot names one file and lists the changes since it was written, so its size does not grow
 //! with the number of barred IDs. Deletes, updates and reads of the latest version never read the
@@ -17,14 +18,14 @@ use pinrank_core::{FileRef, Result};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dropped::DroppedRecord;
-pub(crate) use self::file::{BarFile, BarFileCache};
+pub(crate) use self::file::{BlocklistFile, BlocklistFileCache};
 pub use self::page::{PageKey, get_page_key};
-pub use self::replay::DroppedBars;
+pub use self::replay::DroppedBlocklist;
 use crate::Tables;
 
 /// Why and since when an ID is barred.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Bar {
+pub struct BlocklistEntry {
     /// The first version that bars the ID.
     pub version: u64,
     /// The caller's text.
@@ -33,18 +34,18 @@ pub struct Bar {
 
 /// One takedown, or the lifting of one.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BarChange {
+pub struct BlocklistChange {
     /// Ascending and unique.
     pub ids: Vec<i64>,
     /// `None` lifts the bars. An ID that is already barred keeps its earlier bar.
-    pub bar: Option<Bar>,
+    pub entry: Option<BlocklistEntry>,
 }
 
 /// What a log entry does to the bars.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum BarEdit {
+pub enum BlocklistEdit {
     /// Appends a change.
-    Append(Arc<BarChange>),
+    Append(Arc<BlocklistChange>),
     /// Replaces the file and the oldest changes by an equivalent file.
     Compact {
         /// The new file.
@@ -71,11 +72,11 @@ pub(crate) struct ErasureMarks {
 
 /// The bars of one version.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Bars {
+pub struct Blocklist {
     /// The bars before `changes`.
     pub file: Option<FileRef>,
     /// Oldest first.
-    pub changes: Vec<Arc<BarChange>>,
+    pub changes: Vec<Arc<BlocklistChange>>,
     /// The last version that barred an ID, or 0. Only older versions can have a barred row.
     pub last_version: u64,
     #[serde(skip)]
@@ -93,22 +94,22 @@ struct Effect {
     change_index: Option<u32>,
 }
 
-impl Bars {
+impl Blocklist {
     /// Returns the bars after `edit`, or `None` if it does not fit these.
-    pub(crate) fn apply_edit(&self, edit: &BarEdit) -> Option<Self> {
+    pub(crate) fn apply_edit(&self, edit: &BlocklistEdit) -> Option<Self> {
         let mut erasure_marks = self.erasure_marks;
         let (file, changes, version) = match edit {
-            BarEdit::Append(change) => {
-                if change.bar.is_none() {
+            BlocklistEdit::Append(change) => {
+                if change.entry.is_none() {
                     erasure_marks.min_restorable_version = erasure_marks.last_version;
                 }
                 let changes = self.changes.iter().chain([change]).cloned().collect();
-                (self.file, changes, change.bar.as_ref().map_or(0, |bar| bar.version))
+                (self.file, changes, change.entry.as_ref().map_or(0, |entry| entry.version))
             }
-            &BarEdit::Compact { file, change_count } => {
+            &BlocklistEdit::Compact { file, change_count } => {
                 (Some(file), self.changes.get(change_count..)?.to_vec(), 0)
             }
-            &BarEdit::MarkErasure { version } => {
+            &BlocklistEdit::MarkErasure { version } => {
                 erasure_marks.last_version = version;
                 (self.file, self.changes.clone(), 0)
             }
@@ -123,7 +124,7 @@ impl Bars {
     }
 
     /// Returns the changes that these bars have appended to `earlier`, if that is all they did.
-    pub fn list_changes_since(&self, earlier: &Self) -> Option<&[Arc<BarChange>]> {
+    pub fn list_changes_since(&self, earlier: &Self) -> Option<&[Arc<BlocklistChange>]> {
         self.changes.strip_prefix(&earlier.changes[..]).filter(|_| self.file == earlier.file)
     }
 
@@ -133,7 +134,7 @@ impl Bars {
             for (change, index) in self.changes.iter().zip(0..) {
                 for &id in &change.ids {
                     let effect = effects.entry(id).or_default();
-                    match change.bar {
+                    match change.entry {
                         Some(_) => effect.change_index = effect.change_index.or(Some(index)),
                         None => *effect = Effect { is_lifted: true, change_index: None },
                     }
@@ -146,22 +147,22 @@ impl Bars {
 
 /// The bars of one version, with their file in memory.
 #[derive(Clone, Default)]
-pub struct LoadedBars {
-    bars: Arc<Bars>,
-    file: Arc<BarFile>,
+pub struct LoadedBlocklist {
+    blocklist: Arc<Blocklist>,
+    file: Arc<BlocklistFile>,
 }
 
-impl LoadedBars {
+impl LoadedBlocklist {
     /// Returns the bar of `id`, if it has one.
-    pub fn find_bar(&self, id: i64) -> Option<&Bar> {
-        let effect = self.bars.get_effects().get(&id).copied().unwrap_or_default();
-        let stored = self.file.find_bar(id).filter(|_| !effect.is_lifted);
-        stored.or_else(|| self.bars.changes[effect.change_index? as usize].bar.as_ref())
+    pub fn find_entry(&self, id: i64) -> Option<&BlocklistEntry> {
+        let effect = self.blocklist.get_effects().get(&id).copied().unwrap_or_default();
+        let stored = self.file.find_entry(id).filter(|_| !effect.is_lifted);
+        stored.or_else(|| self.blocklist.changes[effect.change_index? as usize].entry.as_ref())
     }
 
     /// Returns whether `id` has a bar from one of `versions`.
     pub fn is_barred_by(&self, id: i64, versions: &RangeInclusive<u64>) -> bool {
-        self.find_bar(id).is_some_and(|bar| versions.contains(&bar.version))
+        self.find_entry(id).is_some_and(|entry| versions.contains(&entry.version))
     }
 
     /// Yields each ID that has a bar from one of `versions` at least once, with the `start_index`
@@ -172,9 +173,10 @@ impl LoadedBars {
         start_index: usize,
     ) -> impl Iterator<Item = (i64, usize)> {
         let file_index = start_index.min(self.file.count_ids());
-        let stored_bars = self.file.iter_from(file_index);
-        let stored_ids = stored_bars.map(|(id, bar)| versions.contains(&bar.version).then_some(id));
-        let changed_ids = self.bars.changes.iter().flat_map(|change| &change.ids);
+        let stored_entries = self.file.iter_from(file_index);
+        let stored_ids =
+            stored_entries.map(|(id, entry)| versions.contains(&entry.version).then_some(id));
+        let changed_ids = self.blocklist.changes.iter().flat_map(|change| &change.ids);
         let ids = stored_ids.chain(changed_ids.skip(start_index - file_index).copied().map(Some));
         ids.zip(start_index + 1..).filter_map(|(id, next_index)| {
             Some((id.filter(|&id| self.is_barred_by(id, versions))?, next_index))
@@ -182,43 +184,45 @@ impl LoadedBars {
     }
 
     /// Yields the IDs that are barred, in no particular order, with their bars.
-    pub fn iter_bars(&self) -> impl Iterator<Item = (i64, &Bar)> {
-        let effects = self.bars.get_effects();
-        let stored_bars = self.file.iter().filter(|(id, _)| !effects.contains_key(id));
-        stored_bars.chain(effects.keys().filter_map(|&id| Some((id, self.find_bar(id)?))))
+    pub fn iter_entries(&self) -> impl Iterator<Item = (i64, &BlocklistEntry)> {
+        let effects = self.blocklist.get_effects();
+        let stored_entries = self.file.iter().filter(|(id, _)| !effects.contains_key(id));
+        stored_entries.chain(effects.keys().filter_map(|&id| Some((id, self.find_entry(id)?))))
     }
 
     /// Returns the IDs that are barred, ascending, with their bars.
-    pub fn list_bars(&self) -> Vec<(i64, &Bar)> {
-        let mut bars = Vec::from_iter(self.iter_bars());
+    pub fn list_entries(&self) -> Vec<(i64, &BlocklistEntry)> {
+        let mut entries = Vec::from_iter(self.iter_entries());
         // The stable sort merges the long sorted prefix in linear time.
-        bars.sort_by_key(|&(id, _)| id);
-        bars
+        entries.sort_by_key(|&(id, _)| id);
+        entries
     }
 
     /// Returns the contents of a file that holds all these bars.
     pub fn encode_file(&self) -> Result<bytes::Bytes> {
-        BarFile::encode(&self.list_bars())
+        BlocklistFile::encode(&self.list_entries())
     }
 }
 
 impl Tables {
-    /// Loads `bars`, which belong to a pinned snapshot. A node reads each file once.
-    pub async fn load_bars(&self, bars: &Arc<Bars>) -> Result<LoadedBars> {
-        let file = match bars.file {
-            Some(file) => self.inner.bar_files.read_file(self.storage(), file).await?,
+    /// Loads `blocklist`, which belong to a pinned snapshot. A node reads each file once.
+    pub async fn load_blocklist(&self, blocklist: &Arc<Blocklist>) -> Result<LoadedBlocklist> {
+        let file = match blocklist.file {
+            Some(file) => self.inner.blocklist_files.read_file(self.storage(), file).await?,
             None => Arc::default(),
         };
-        let (bars, id_count) =
-            (bars.clone(), bars.changes.iter().map(|change| change.ids.len() as u64).sum::<u64>());
-        let byte_count = if bars.effects.get().is_some() {
+        let (blocklist, id_count) = (
+            blocklist.clone(),
+            blocklist.changes.iter().map(|change| change.ids.len() as u64).sum::<u64>(),
+        );
+        let byte_count = if blocklist.effects.get().is_some() {
             0
         } else {
             id_count * size_of::<(i64, Effect)>() as u64
         };
         crate::segment::run_cpu_task(byte_count, move || {
-            bars.get_effects();
-            Ok(LoadedBars { bars, file })
+            blocklist.get_effects();
+            Ok(LoadedBlocklist { blocklist, file })
         })
         .await
     }
