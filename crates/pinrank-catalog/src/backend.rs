@@ -20,9 +20,9 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Runs `queries`, whose revisions another endpoint has reached. The result of a query without a
     /// revision may be stale.
-    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Response> {
         let reads = Transaction::new([], queries.iter().cloned().map(Operation::Get));
-        Ok(self.call(&Request::Transact(reads)).await?.into_transaction().reads)
+        self.call(&Request::Transact(reads)).await
     }
 
     /// Returns the number of connections so far. Each may have reached another server.
@@ -35,15 +35,28 @@ pub(crate) trait Backend: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// Lists the client URLs that each voter advertises. Only etcd has voters.
-    async fn list_voter_urls(&self) -> CallResult<Vec<Vec<String>>> {
-        Ok(Vec::new())
-    }
-
     /// Returns `None` for an endpoint without a Raft log.
     async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
         Ok(None)
     }
+}
+
+/// etcd's ID of one of its members. It is 0 for any other server.
+pub(crate) type MemberId = u64;
+
+/// The members of an etcd cluster, ordered by ID. It is empty for any other server.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct MemberList {
+    pub(crate) cluster_id: u64,
+    pub(crate) members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Member {
+    pub(crate) id: MemberId,
+    /// The `HOST:PORT` of each advertised client URL. A member that has never started has none.
+    pub(crate) addresses: Vec<String>,
+    pub(crate) is_voter: bool,
 }
 
 /// A member's revision, and the index up to which its Raft log was committed just afterwards.
@@ -62,6 +75,7 @@ pub(crate) enum Request {
     GetLeaseTtl(CatalogLeaseId),
     RevokeLease(CatalogLeaseId),
     Compact(Revision),
+    ListMembers,
 }
 
 impl Request {
@@ -84,6 +98,7 @@ impl Request {
             Self::GetLeaseTtl(_) => "get_lease_ttl",
             Self::RevokeLease(_) => "revoke_lease",
             Self::Compact(_) => "compact",
+            Self::ListMembers => "list_members",
         }
     }
 }
@@ -91,8 +106,9 @@ impl Request {
 /// The variant is determined by the [`Request`] variant, never by remote input.
 #[derive(Debug)]
 pub(crate) enum Response {
-    Range(RangeResult),
-    Transaction(TransactionResult),
+    Range(RangeResult, MemberId),
+    Transaction(TransactionResult, MemberId),
+    Members(MemberList),
     Lease(LeaseStatus),
     Empty,
 }
@@ -107,19 +123,42 @@ impl Response {
     /// Returns the catalog's current revision if the call was linearizable.
     pub(crate) fn get_revision(&self) -> Option<Revision> {
         match self {
-            Self::Range(result) => Some(result.revision),
-            Self::Transaction(result) => Some(result.revision),
-            Self::Lease(_) | Self::Empty => None,
+            Self::Range(result, _) => Some(result.revision),
+            Self::Transaction(result, _) => Some(result.revision),
+            Self::Members(_) | Self::Lease(_) | Self::Empty => None,
         }
     }
 
+    /// Returns the member whose database the keys in this response come from.
+    pub(crate) fn get_member_id(&self) -> Option<MemberId> {
+        match *self {
+            Self::Range(_, member_id) | Self::Transaction(_, member_id) => Some(member_id),
+            Self::Members(_) | Self::Lease(_) | Self::Empty => None,
+        }
+    }
+
+    /// Returns the result of each read of a range or a transaction.
+    pub(crate) fn into_reads(self) -> Vec<RangeResult> {
+        match self {
+            Self::Range(result, _) => vec![result],
+            response => response.into_transaction().reads,
+        }
+    }
+
+    pub(crate) fn into_members(self) -> MemberList {
+        let Self::Members(list) = self else { unreachable!("{self:?} is not a member list") };
+        list
+    }
+
     pub(crate) fn into_range(self) -> RangeResult {
-        let Self::Range(result) = self else { unreachable!("{self:?} is not a range") };
+        let Self::Range(result, _) = self else { unreachable!("{self:?} is not a range") };
         result
     }
 
     pub(crate) fn into_transaction(self) -> TransactionResult {
-        let Self::Transaction(result) = self else { unreachable!("{self:?} is not a transaction") };
+        let Self::Transaction(result, _) = self else {
+            unreachable!("{self:?} is not a transaction")
+        };
         result
     }
 
@@ -140,7 +179,8 @@ pub(crate) enum CallError {
     Unknown(String),
     /// A value in the reply does not match its checksum. Another endpoint may have it intact.
     Damaged(Error),
-    /// The request was not sent, because the endpoint runs an etcd release with stale reads.
+    /// The request was not sent, because the endpoint runs an etcd release with stale reads, belongs
+    /// to another etcd cluster, or hides etcd's members.
     Unsupported(Error),
     /// The authentication token is missing or has expired.
     InvalidToken,

@@ -15,8 +15,8 @@ impl Catalog {
     pub async fn follow_alarms(self, alarms: watch::Sender<Vec<String>>) {
         let pool = &self.shared.pool;
         loop {
-            let backend = &pool.endpoints[pool.get_preferred_index()].backend;
-            if let Ok(Ok(names)) = timeout(ATTEMPT_TIMEOUT, backend.list_alarms()).await {
+            let endpoint = pool.get_set().get_preferred_endpoint();
+            if let Ok(Ok(names)) = timeout(ATTEMPT_TIMEOUT, endpoint.backend.list_alarms()).await {
                 if !names.is_empty() {
                     tracing::error!(?names, "etcd has raised an alarm, and refuses writes");
                 }

@@ -44,8 +44,8 @@ pub(super) fn verify_response(request: &Request, response: &mut Response) -> Res
         if keys_only { Ok(()) } else { result.entries.iter_mut().try_for_each(verify_entry) }
     };
     match (request, response) {
-        (Request::Read(query), Response::Range(result)) => verify_range(result, query.keys_only),
-        (Request::Transact(transaction), Response::Transaction(result)) => {
+        (Request::Read(query), Response::Range(result, _)) => verify_range(result, query.keys_only),
+        (Request::Transact(transaction), Response::Transaction(result, _)) => {
             let branch = if result.succeeded { &transaction.success } else { &transaction.failure };
             let queries = branch.iter().filter_map(|operation| match operation {
                 Operation::Get(query) => Some(query),

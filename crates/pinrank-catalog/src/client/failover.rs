@@ -14,6 +14,8 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::checksum::{add_checksums, verify_response};
+use super::confirmation::describe_isolation;
+use super::members::{EndpointDirectory, EndpointSet};
 use super::{Catalog, Shared, metrics};
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 
@@ -74,8 +76,6 @@ pub(super) struct Endpoint {
     pub(super) success_count: AtomicUsize,
     /// The backend's connection count when the guard last held on this endpoint.
     pub(super) verified_connection_count: AtomicU64,
-    /// Whether confirmations skip this endpoint.
-    pub(super) is_unresponsive: Arc<AtomicBool>,
 }
 
 impl Endpoint {
@@ -85,7 +85,6 @@ impl Endpoint {
             backend,
             success_count: AtomicUsize::new(0),
             verified_connection_count: AtomicU64::new(0),
-            is_unresponsive: Arc::default(),
         }
     }
 
@@ -106,11 +105,7 @@ impl Endpoint {
 pub(super) struct EndpointPool {
     /// The handle that owns this pool, and whose guard verifies its connections.
     owner: Weak<Shared>,
-    pub(super) endpoints: Vec<Endpoint>,
-    /// The endpoint that calls try first. It starts at random, which spreads the clients.
-    preferred_index: AtomicUsize,
-    /// The endpoint that confirmations try first.
-    pub(super) confirming_index: AtomicUsize,
+    pub(super) directory: Arc<EndpointDirectory>,
     /// Whether the last wait for a second member ended without an answer.
     pub(super) is_isolated: AtomicBool,
     /// The duration of the successful attempts of reads.
@@ -121,13 +116,14 @@ pub(super) struct EndpointPool {
 }
 
 impl EndpointPool {
-    pub(super) fn new(owner: Weak<Shared>, endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
-        let preferred_index = random.random_range(0..endpoints.len());
+    pub(super) fn new(
+        owner: Weak<Shared>,
+        directory: Arc<EndpointDirectory>,
+        random: StdRng,
+    ) -> Self {
         Self {
             owner,
-            endpoints,
-            preferred_index: AtomicUsize::new(preferred_index),
-            confirming_index: AtomicUsize::new(preferred_index),
+            directory,
             is_isolated: AtomicBool::new(false),
             read_latency: Mutex::new(LatencyEstimate::with_mean(Duration::ZERO)),
             are_reads_blocked: AtomicBool::new(false),
@@ -135,8 +131,8 @@ impl EndpointPool {
         }
     }
 
-    pub(super) fn get_preferred_index(&self) -> usize {
-        self.preferred_index.load(Ordering::Relaxed)
+    pub(super) fn get_set(&self) -> Arc<EndpointSet> {
+        self.directory.get_set()
     }
 
     pub(super) fn get_min_hedge_delay(&self) -> Duration {
@@ -152,7 +148,8 @@ impl EndpointPool {
     pub(super) async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
         let catalog = &Catalog { shared: self.owner.upgrade().expect("the caller has a handle") };
         let deadline = Instant::now() + RETRY_PERIOD;
-        let (endpoint_count, first_index) = (self.endpoints.len(), self.get_preferred_index());
+        let set = &*self.get_set();
+        let (endpoint_count, first_index) = (set.endpoints.len(), set.get_preferred_index());
         // The endpoints that may get an attempt, and the delay of the next attempt.
         let idle_indexes = VecDeque::from_iter((first_index..endpoint_count).chain(0..first_index));
         let queue = &Mutex::new((idle_indexes, Duration::ZERO));
@@ -170,8 +167,8 @@ impl EndpointPool {
             if start_time > Instant::now() {
                 sleep_until(start_time).await;
             }
-            let endpoint = &self.endpoints[index];
-            self.check_not_isolated(index).await?;
+            let endpoint = &set.endpoints[index];
+            self.check_not_isolated(endpoint).await?;
             let response =
                 catalog.call_with_guard(endpoint, request, policy.attempt_timeout).await?;
             let check_restore = async {
@@ -181,8 +178,8 @@ impl EndpointPool {
                 Ok(())
             };
             let confirm_response = async {
-                if endpoint_count > 1 {
-                    Box::pin(self.confirm_response(index, request, &response)).await?;
+                if set.has_several_voters() {
+                    Box::pin(self.confirm_response(endpoint, request, &response)).await?;
                 }
                 CallResult::Ok(())
             };
@@ -190,7 +187,8 @@ impl EndpointPool {
             if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
             }
-            self.replace_preferred(first_index, index);
+            set.replace_preferred(first_index, index);
+            self.directory.refresh_in_background(endpoint);
             Ok(response)
         };
         let min_delay = self.get_min_hedge_delay();
@@ -208,7 +206,7 @@ impl EndpointPool {
         let classify_attempt = |(index, _): (usize, Instant), failure, running_count| {
             // A member with damaged data may evaluate a transaction unlike the other members.
             is_outcome_unknown |= matches!(failure, CallError::Unknown(_) | CallError::Damaged(_));
-            let call = format!("catalog {} at {}", request.name(), self.endpoints[index].address);
+            let call = format!("catalog {} at {}", request.name(), set.endpoints[index].address);
             let (idle_indexes, delay) = &mut *queue.lock();
             let error = match failure {
                 CallError::NotApplied(cause) | CallError::Unknown(cause) => {
@@ -244,16 +242,13 @@ impl EndpointPool {
             attempt(candidate)
         };
         let outcome = hedge(candidates, wait_until_late, count_attempt, classify_attempt).await;
-        outcome.map_err(|error| {
-            self.replace_preferred(first_index, next_index);
+        outcome.map_err(|mut error| {
+            set.replace_preferred(first_index, next_index);
+            if self.is_isolated.load(Ordering::Relaxed) {
+                error = error.with_context(describe_isolation(set));
+            }
             classify_failure(request, error, is_outcome_unknown)
         })
-    }
-
-    /// Does nothing if a concurrent call has already replaced `old_index`.
-    fn replace_preferred(&self, old_index: usize, new_index: usize) {
-        let order = Ordering::Relaxed;
-        let _ = self.preferred_index.compare_exchange(old_index, new_index, order, order);
     }
 }
 

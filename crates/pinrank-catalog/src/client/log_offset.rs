@@ -30,8 +30,7 @@ impl LogOffset {
 impl Catalog {
     /// Asks the endpoint that has answered last. Returns `None` unless it is etcd.
     pub(crate) async fn get_log_position(&self) -> Result<Option<LogPosition>> {
-        let pool = &self.shared.pool;
-        pool.endpoints[pool.get_preferred_index()].get_log_position(ATTEMPT_TIMEOUT).await
+        self.shared.pool.get_set().get_preferred_endpoint().get_log_position(ATTEMPT_TIMEOUT).await
     }
 
     /// Reads the revision after `position.index`, so that concurrent writes only lower the bound.

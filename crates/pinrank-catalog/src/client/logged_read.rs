@@ -57,9 +57,10 @@ impl EndpointPool {
         if matches!(request, Request::Transact(_)) {
             return Ok(response);
         }
+        let member_id = response.get_member_id().unwrap_or_default();
         let mut result = response.into_transaction();
         let range =
             result.reads.pop().ok_or_else(|| Error::internal("a logged read has no result"))?;
-        Ok(Response::Range(RangeResult { revision: result.revision, ..range }))
+        Ok(Response::Range(RangeResult { revision: result.revision, ..range }, member_id))
     }
 }

@@ -23,8 +23,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::sync::{Notify, SetOnce, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -38,8 +38,9 @@ pub(crate) use self::format_level::FORMAT_LEVEL_KEY;
 pub use self::format_level::FormatLevel;
 use self::guard::Guard;
 pub(crate) use self::log_offset::LogOffset;
+use self::members::{Connector, EndpointDirectory};
 use crate::backend::{Request, Response};
-use crate::etcd::EtcdBackend;
+use crate::etcd::EtcdConnector;
 use crate::local::LocalBackend;
 use crate::{
     CatalogConfig, FaultConfig, FaultInjector, KeyRange, KeyValue, Operation, RangeQuery,
@@ -55,8 +56,8 @@ const PROBE_KEY: &str = "cluster/probe";
 /// Every read is linearizable. Calls that are safe to repeat are hedged across the endpoints and
 /// retried for 5 s before they fail with `UNAVAILABLE`. Once a reply shows that the catalog was
 /// rolled back, every call fails. Every value is stored with a checksum, and a read is
-/// `DATA_CORRUPTED` if no endpoint has its values intact. A second endpoint, if there is one,
-/// confirms which keys a reply has and lacks.
+/// `DATA_CORRUPTED` if no endpoint has its values intact. If etcd has several voters, a second
+/// member confirms which keys a reply has and lacks.
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,
@@ -80,17 +81,28 @@ struct Shared {
 }
 
 impl Catalog {
-    /// Connects to etcd or to an embedded server, and verifies that it answers a read.
+    /// Connects to etcd or to an embedded server, verifies that it answers a read, and lists its members.
     pub async fn connect(config: CatalogConfig) -> Result<Self> {
-        let endpoints = std::iter::zip(&config.endpoints, EtcdBackend::create_all(&config)?)
-            .map(|(address, backend)| Endpoint::new(address, Arc::new(backend)));
-        let catalog = Self::from_endpoints(
-            endpoints.collect(),
-            config.member_ttl,
-            config.may_use_proxy,
-            rand::random(),
-        );
+        if config.endpoints.is_empty() {
+            return Err(Error::invalid_argument("the list of catalog endpoints is empty"));
+        }
+        let connector = EtcdConnector::new(&config)?;
+        let seeds = config.endpoints.iter().map(|address| {
+            Ok(Endpoint::new(address, Arc::new(connector.create_backend(address, None)?)))
+        });
+        let seeds = seeds.collect::<Result<Vec<_>>>()?;
+        let connect: Connector = Box::new(move |address, cluster_id| {
+            Some(Arc::new(connector.create_backend(address, Some(cluster_id)).ok()?))
+        });
+        // A random first endpoint spreads the clients.
+        let first_index = rand::random_range(0..seeds.len());
+        let directory = Arc::new(EndpointDirectory::new(seeds, first_index, Some(connect)));
+        let random = StdRng::from_os_rng();
+        let catalog =
+            Self::from_directory(directory, config.member_ttl, config.may_use_proxy, random);
         catalog.call(&Request::Read(create_probe_query()), Policy::CONNECT).await?;
+        let list = catalog.call(&Request::ListMembers, Policy::BACKGROUND).await?.into_members();
+        catalog.shared.pool.directory.install_list(list);
         Ok(catalog)
     }
 
@@ -108,10 +120,12 @@ impl Catalog {
     /// Returns another handle to the same catalog whose calls suffer faults drawn from `seed`.
     pub fn with_faults(&self, seed: u64, config: FaultConfig) -> (Self, FaultInjector) {
         let injector = FaultInjector::new(seed, config);
-        let endpoints = self.shared.pool.endpoints.iter().map(|endpoint| {
+        let set = self.shared.pool.get_set();
+        let endpoints = set.endpoints.iter().map(|endpoint| {
             Endpoint::new(&endpoint.address, injector.wrap_backend(endpoint.backend.clone()))
         });
         let catalog = Self::new(endpoints.collect(), self.get_member_ttl(), seed);
+        catalog.shared.pool.directory.install_list(self.shared.pool.directory.get_member_list());
         (catalog.with_format_level(self.get_format_level()), injector)
     }
 
@@ -123,10 +137,13 @@ impl Catalog {
     /// Returns a handle to the same catalog that has observed nothing, so that it works after a
     /// mismatch.
     pub(crate) fn create_unchecked_handle(&self) -> Self {
-        let endpoints = self.shared.pool.endpoints.iter();
-        let endpoints =
-            endpoints.map(|endpoint| Endpoint::new(&endpoint.address, endpoint.backend.clone()));
-        Self::new(endpoints.collect(), self.get_member_ttl(), self.get_highest_revision() as u64)
+        let random = StdRng::seed_from_u64(self.get_highest_revision() as u64);
+        Self::from_directory(
+            self.shared.pool.directory.clone(),
+            self.get_member_ttl(),
+            true,
+            random,
+        )
     }
 
     #[cfg(test)]
@@ -135,17 +152,20 @@ impl Catalog {
     }
 
     fn new(endpoints: Vec<Endpoint>, member_ttl: Duration, seed: u64) -> Self {
-        Self::from_endpoints(endpoints, member_ttl, true, seed)
+        let mut random = StdRng::seed_from_u64(seed);
+        let first_index = random.random_range(0..endpoints.len());
+        let directory = EndpointDirectory::new(endpoints, first_index, None);
+        Self::from_directory(Arc::new(directory), member_ttl, true, random)
     }
 
-    fn from_endpoints(
-        endpoints: Vec<Endpoint>,
+    fn from_directory(
+        directory: Arc<EndpointDirectory>,
         member_ttl: Duration,
         may_use_proxy: bool,
-        seed: u64,
+        random: StdRng,
     ) -> Self {
         let shared = Arc::new_cyclic(|owner| Shared {
-            pool: EndpointPool::new(owner.clone(), endpoints, StdRng::seed_from_u64(seed)),
+            pool: EndpointPool::new(owner.clone(), directory, random),
             member_ttl,
             may_use_proxy,
             highest_revision: AtomicI64::new(0),
@@ -252,7 +272,7 @@ impl Catalog {
             // etcd evaluates a transaction without operations on one member's possibly stale state.
             transaction.failure.push(Operation::Get(create_probe_query()));
         }
-        if self.shared.pool.endpoints.len() > 1 {
+        if self.shared.pool.get_set().has_several_voters() {
             confirmation::add_outcome_reads(&mut transaction);
         }
         let policy = if transaction.is_read_only() { Policy::POINT_READ } else { write_policy };

@@ -4,7 +4,7 @@ use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
 use super::*;
-use crate::backend::{Backend, CallError, CallResult};
+use crate::backend::{Backend, CallError, CallResult, Member, MemberId, MemberList};
 use crate::{Compare, WatchStream, WatchUpdate, encode_value};
 
 const FREQUENT_FAULTS: FaultConfig = FaultConfig {
@@ -15,18 +15,55 @@ const FREQUENT_FAULTS: FaultConfig = FaultConfig {
     max_late_delay: Duration::from_secs(3),
 };
 
+/// Marks the replies of `inner` with the ID of an etcd member.
+struct SimulatedMember {
+    id: MemberId,
+    inner: Arc<dyn Backend>,
+}
+
+#[async_trait::async_trait]
+impl Backend for SimulatedMember {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        Ok(match self.inner.call(request).await? {
+            Response::Range(result, _) => Response::Range(result, self.id),
+            Response::Transaction(result, _) => Response::Transaction(result, self.id),
+            response => response,
+        })
+    }
+
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        self.inner.watch(range, from_revision).await
+    }
+}
+
+/// Returns a client of as many voters as there are `endpoints`. None advertises an address.
+fn connect_voters(endpoints: Vec<Endpoint>, seed: u64) -> Catalog {
+    let ids = 1..=endpoints.len() as MemberId;
+    let members = ids.map(|id| Member { id, addresses: Vec::new(), is_voter: true }).collect();
+    let client = Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed);
+    client.shared.pool.directory.install_list(MemberList { cluster_id: 1, members });
+    client
+}
+
+/// Like [`connect_voters`], with one member for each of `backends`.
+fn connect_members(backends: impl IntoIterator<Item = Arc<dyn Backend>>, seed: u64) -> Catalog {
+    let members = std::iter::zip(1.., backends).map(|(id, inner)| SimulatedMember { id, inner });
+    connect_voters(members.map(|member| Endpoint::new("test", Arc::new(member))).collect(), seed)
+}
+
+fn get_backend(client: &Catalog, index: usize) -> Arc<dyn Backend> {
+    client.shared.pool.get_set().endpoints[index].backend.clone()
+}
+
 fn create_client(
     server: &Catalog,
     seed: u64,
     config: FaultConfig,
 ) -> (Catalog, Vec<FaultInjector>) {
-    let backend = &server.shared.pool.endpoints[0].backend;
     let injectors =
         Vec::from_iter((0..3).map(|index| FaultInjector::new(seed * 3 + index, config)));
-    let endpoints = injectors
-        .iter()
-        .map(|injector| Endpoint::new("test", injector.wrap_backend(backend.clone())));
-    (Catalog::new(endpoints.collect(), crate::CatalogConfig::DEFAULT_MEMBER_TTL, seed), injectors)
+    let backends = injectors.iter().map(|injector| injector.wrap_backend(get_backend(server, 0)));
+    (connect_members(backends, seed), injectors)
 }
 
 #[tokio::test(start_paused = true)]
@@ -35,12 +72,12 @@ async fn read_and_watch_leave_a_silent_endpoint() {
     let (client, injectors) = create_client(&server, 1, FaultConfig::default());
     let mut updates = client.watch("key", server.put("key", "first").await.unwrap());
     updates.next().await.unwrap();
-    let silent_index = client.shared.pool.get_preferred_index();
+    let silent_index = client.shared.pool.get_set().get_preferred_index();
     injectors[silent_index].set_partitioned(true);
 
     let revision = server.put("key", "second").await.unwrap();
     assert_eq!(client.get("key").await.unwrap().unwrap().value, "second");
-    assert_ne!(client.shared.pool.get_preferred_index(), silent_index);
+    assert_ne!(client.shared.pool.get_set().get_preferred_index(), silent_index);
     let Some(WatchUpdate::Events(events)) = updates.next().await else { panic!("no events") };
     assert_eq!(events[0].revision(), revision);
 }
@@ -51,12 +88,13 @@ async fn watch_follows_the_preferred_endpoint_instead_of_probing_another() {
     let (client, injectors) = create_client(&server, 1, FaultConfig::default());
     let _mirror = crate::Mirror::<()>::start(client.clone(), "key").await.unwrap();
     sleep(Duration::from_millis(100)).await;
-    let first_index = client.shared.pool.get_preferred_index();
+    let first_index = client.shared.pool.get_set().get_preferred_index();
     injectors[first_index].set_partitioned(true);
     client.get_revision().await.unwrap();
     injectors[first_index].set_partitioned(false);
 
-    let success_count = &client.shared.pool.endpoints[first_index].success_count;
+    let set = client.shared.pool.get_set();
+    let success_count = &set.endpoints[first_index].success_count;
     let expected_count = success_count.load(Ordering::Relaxed);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(success_count.load(Ordering::Relaxed), expected_count);
@@ -69,7 +107,7 @@ async fn reads_are_rarely_hedged_when_every_endpoint_is_slow() {
     let mut preferred_indexes = Vec::new();
     for _ in 0..200 {
         client.get_revision().await.unwrap();
-        preferred_indexes.push(client.shared.pool.get_preferred_index());
+        preferred_indexes.push(client.shared.pool.get_set().get_preferred_index());
     }
     preferred_indexes.dedup();
     assert!(preferred_indexes.len() <= 3, "{preferred_indexes:?}");
@@ -102,13 +140,11 @@ async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
     for seed in 0..8 {
         let inner: Arc<dyn Backend> = Arc::new(LocalBackend::in_memory());
         let leader = StalledLeader { inner: inner.clone(), stall_time: Instant::now() + ttl };
-        let endpoints =
-            vec![Endpoint::new("leader", Arc::new(leader)), Endpoint::new("other", inner)];
-        let client = Catalog::new(endpoints, ttl, seed);
+        let client = connect_members([Arc::new(leader), inner], seed);
         let _mirror = crate::Mirror::<()>::start(client.clone(), "key").await.unwrap();
         let renewals = client.keep_lease_alive(client.grant_lease(ttl).await.unwrap(), ttl);
         tokio::time::timeout(3 * ttl, renewals).await.ok();
-        assert_eq!(client.shared.pool.get_preferred_index(), 1, "seed {seed}");
+        assert_eq!(client.shared.pool.get_set().get_preferred_index(), 1, "seed {seed}");
     }
 }
 
@@ -181,7 +217,7 @@ async fn blocked_reads_pass_through_the_log_and_change_nothing() {
 
 /// Returns a client of three members that hold `key`, the first `damaged_count` with a flipped bit.
 async fn create_client_with_damage(damaged_count: usize, seed: u64) -> Catalog {
-    let mut endpoints = Vec::new();
+    let mut backends: Vec<Arc<dyn Backend>> = Vec::new();
     for index in 0..3 {
         let put = Transaction::new([], [Operation::put("key", "value")]);
         let mut stored_put = checksum::add_checksums(&put);
@@ -191,9 +227,9 @@ async fn create_client_with_damage(damaged_count: usize, seed: u64) -> Catalog {
         *value = bytes.into();
         let backend = LocalBackend::in_memory();
         backend.call(&Request::Transact(stored_put)).await.unwrap();
-        endpoints.push(Endpoint::new("test", Arc::new(backend)));
+        backends.push(Arc::new(backend));
     }
-    Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed)
+    connect_members(backends, seed)
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,14 +258,14 @@ async fn value_that_is_damaged_on_every_member_is_never_returned() {
 
 /// Returns a client of three members, of which the first has lost `key`.
 async fn create_client_with_lost_key(seed: u64) -> (Catalog, Vec<FaultInjector>) {
-    let (mut endpoints, mut injectors) = (Vec::new(), Vec::new());
+    let (mut backends, mut injectors) = (Vec::new(), Vec::new());
     for key in ["jey", "key", "key"] {
         let (member, injector) = Catalog::in_memory().with_faults(seed, FaultConfig::default());
         member.put(key, "value").await.unwrap();
-        endpoints.push(Endpoint::new("test", member.shared.pool.endpoints[0].backend.clone()));
+        backends.push(get_backend(&member, 0));
         injectors.push(injector);
     }
-    (Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed), injectors)
+    (connect_members(backends, seed), injectors)
 }
 
 #[tokio::test(start_paused = true)]
@@ -273,16 +309,14 @@ impl Backend for CompactedMember {
         self.0.watch(range, from_revision).await
     }
 
-    async fn read_history(&self, _: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+    async fn read_history(&self, _: &[RangeQuery]) -> CallResult<Response> {
         Err(CallError::Compacted)
     }
 }
 
 fn create_client_with_compactions(client: &Catalog, seed: u64) -> Catalog {
-    let endpoints = client.shared.pool.endpoints.iter();
-    let endpoints = endpoints
-        .map(|endpoint| Endpoint::new("test", Arc::new(CompactedMember(endpoint.backend.clone()))));
-    Catalog::new(endpoints.collect(), CatalogConfig::DEFAULT_MEMBER_TTL, seed)
+    let members = (0..3).map(|index| CompactedMember(get_backend(client, index)));
+    connect_voters(members.map(|member| Endpoint::new("test", Arc::new(member))).collect(), seed)
 }
 
 #[tokio::test(start_paused = true)]
@@ -317,19 +351,30 @@ async fn lost_key_is_not_reported_as_absent_while_one_intact_member_answers() {
     check_lost_key_during_partition(1).await;
 }
 
-/// A known issue: a node trusts the only member that it reaches if, as here, the other endpoints are
-/// not the addresses that etcd's voters advertise.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the key was reported as absent")]
 async fn lost_key_is_not_reported_as_absent_while_no_intact_member_answers() {
     check_lost_key_during_partition(2).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_member_does_not_confirm_its_own_reply_at_another_address() {
+    for seed in 0..8 {
+        let (members, injectors) = create_client_with_lost_key(seed).await;
+        let endpoints = [0, 0, 1].map(|index| Endpoint::new("test", get_backend(&members, index)));
+        let client = connect_voters(endpoints.into(), seed);
+        assert_ne!(client.get("key").await, Ok(None), "the key was reported as absent");
+        assert_eq!(client.get("other").await, Ok(None));
+        injectors[1].set_partitioned(true);
+        let error = client.get("other").await.unwrap_err();
+        assert!(error.message.contains("no second etcd member answers"), "{error}");
+    }
+}
+
 /// Writes `key` on each member, but the one that serves `client`'s watches gets `damaged_key`.
 async fn put_with_damage(client: &Catalog, key: &str, damaged_key: &str, value: u32) {
-    let pool = &client.shared.pool;
-    for (index, endpoint) in pool.endpoints.iter().enumerate() {
-        let key = if index == pool.get_preferred_index() { damaged_key } else { key };
+    let set = client.shared.pool.get_set();
+    for (index, endpoint) in set.endpoints.iter().enumerate() {
+        let key = if index == set.get_preferred_index() { damaged_key } else { key };
         let member = Catalog::from_backend(endpoint.backend.clone(), 0);
         member.put(key, encode_value(&value)).await.unwrap();
     }
@@ -339,8 +384,7 @@ async fn put_with_damage(client: &Catalog, key: &str, damaged_key: &str, value: 
 async fn mirror_recovers_an_event_that_its_watch_missed_while_catching_up() {
     // etcd reads events from its database for a new watch, and for one with a backlog.
     for (backlog_length, name) in [(0, "new"), (0, "old"), (128, "new"), (128, "old")] {
-        let endpoints = (0..3).map(|_| Endpoint::new("test", Arc::new(LocalBackend::in_memory())));
-        let client = Catalog::new(endpoints.collect(), CatalogConfig::DEFAULT_MEMBER_TTL, 0);
+        let client = connect_members((0..3).map(|_| Arc::new(LocalBackend::in_memory()) as _), 0);
         put_with_damage(&client, "key/old", "key/old", 0).await;
         let mirror = crate::Mirror::<u32>::start(client.clone(), "key/").await.unwrap();
         if backlog_length > 0 {
@@ -361,18 +405,19 @@ async fn mirror_recovers_an_event_that_its_watch_missed_while_catching_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unreachable_members_delay_only_the_first_read_and_confirm_again_later() {
+async fn one_unreachable_member_delays_only_the_first_read_and_two_refuse_reads() {
     for seed in 0..8 {
         let (client, injectors) = create_client_with_lost_key(seed).await;
-        injectors[1..].iter().for_each(|injector| injector.set_partitioned(true));
+        injectors[1].set_partitioned(true);
         let start_time = Instant::now();
         for _ in 0..10 {
             client.get("other").await.unwrap();
         }
         // The clock is simulated.
-        assert!(start_time.elapsed() < Duration::from_secs(2));
+        assert!(start_time.elapsed() < Duration::from_millis(100));
+        injectors[2].set_partitioned(true);
+        assert_eq!(client.get("other").await.unwrap_err().code, ErrorCode::Unavailable);
         injectors[1..].iter().for_each(|injector| injector.set_partitioned(false));
-        sleep(Duration::from_secs(2)).await;
         assert!(client.get("key").await.unwrap().is_some());
     }
 }

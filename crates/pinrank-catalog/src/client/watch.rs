@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::checksum::verify_entry;
+use super::failover::Endpoint;
 use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
 use crate::backend::Request;
 use crate::{Event, KeyRange, Revision, WatchStream, WatchUpdate};
@@ -34,7 +35,7 @@ impl Catalog {
         self.watch_with_replays(range, from_revision).0
     }
 
-    /// Like [`watch_range`](Self::watch_range). With several endpoints, it also signals whenever one
+    /// Like [`watch_range`](Self::watch_range). With several voters, it also signals whenever one
     /// may be replaying events from its database, where damage can hide some that the others have.
     pub(crate) fn watch_with_replays(
         &self,
@@ -62,15 +63,15 @@ impl Catalog {
 
     /// Returns when an endpoint fails a linearizable read, as a paused or partitioned one does. Also
     /// returns when it is idle and no longer preferred: a watch there would need probes forever.
-    async fn wait_until_endpoint_unsuitable(self, endpoint_index: usize) {
-        let endpoint = &self.shared.pool.endpoints[endpoint_index];
+    async fn wait_until_endpoint_unsuitable(self, endpoint: Arc<Endpoint>) {
         let probe = Request::Read(create_probe_query());
         let probe_interval = self.get_member_ttl().mul_f64(PROBE_INTERVAL_FRACTION);
         loop {
             let success_count = endpoint.success_count.load(Ordering::Relaxed);
             self.sleep_with_jitter(probe_interval).await;
             let is_idle = endpoint.success_count.load(Ordering::Relaxed) == success_count;
-            let is_preferred = self.shared.pool.get_preferred_index() == endpoint_index;
+            let is_preferred =
+                Arc::ptr_eq(&self.shared.pool.get_set().get_preferred_endpoint(), &endpoint);
             if is_idle && (!is_preferred || endpoint.call(&probe, PROBE_TIMEOUT).await.is_err()) {
                 return;
             }
@@ -124,7 +125,7 @@ impl Watcher {
     }
 
     fn signal_replay(&self) {
-        if self.catalog.shared.pool.endpoints.len() > 1 {
+        if self.catalog.shared.pool.get_set().has_several_voters() {
             self.replays.notify_one();
         }
     }
@@ -137,16 +138,15 @@ impl Watcher {
         self.open_time = Instant::now();
         // This read selects a live endpoint, refreshes the token and detects a rollback.
         self.catalog.get_revision().await.ok()?;
-        let pool = &self.catalog.shared.pool;
-        let index = pool.get_preferred_index();
+        let endpoint = self.catalog.shared.pool.get_set().get_preferred_endpoint();
         // etcd accepts a watch that starts at the compacted revision, although compaction may have
         // discarded that revision's deletions. Starting one earlier reports the compaction instead.
         let start_revision = self.next_revision.max(2) - 1;
-        let opening = pool.endpoints[index].backend.watch(&self.range, start_revision);
+        let opening = endpoint.backend.watch(&self.range, start_revision);
         let updates = timeout(ATTEMPT_TIMEOUT, opening).await.ok()?.ok()?;
-        self.catalog.verify_connection(&pool.endpoints[index], ATTEMPT_TIMEOUT).await.ok()?;
+        self.catalog.verify_connection(&endpoint, ATTEMPT_TIMEOUT).await.ok()?;
         self.signal_replay();
-        let failure = self.catalog.clone().wait_until_endpoint_unsuitable(index);
+        let failure = self.catalog.clone().wait_until_endpoint_unsuitable(endpoint);
         self.updates.insert(updates.take_until(failure).boxed()).next().await
     }
 }

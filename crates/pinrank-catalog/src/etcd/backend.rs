@@ -25,10 +25,10 @@ use tonic_prost::ProstCodec;
 use super::socket::CoalescingSocket;
 use super::status::AUTHENTICATION_DISABLED;
 use super::{CatalogConfig, Credential, check_etcd_version, wire};
-use crate::backend::{Backend, CallError, CallResult, LogPosition, Request, Response};
+use crate::backend::{Backend, CallError, CallResult, LogPosition, MemberList, Request, Response};
 use crate::{
-    CatalogLeaseId, KeyRange, Operation, RangeQuery, RangeResult, Revision, Transaction,
-    TransactionResult, WatchStream, WatchUpdate,
+    CatalogLeaseId, KeyRange, Operation, RangeQuery, Revision, Transaction, WatchStream,
+    WatchUpdate,
 };
 
 /// Below the attempt timeout, so that a write to an unreachable host is known not to be applied.
@@ -54,35 +54,48 @@ pub(crate) struct EtcdBackend {
     /// Whether the endpoint's latest status showed a supported release.
     is_supported: Arc<AtomicBool>,
     connection_count: Arc<AtomicU64>,
+    /// The etcd cluster that has advertised this endpoint, or `None` for a seed.
+    cluster_id: Option<u64>,
+}
+
+/// Creates the backends of one catalog.
+pub(crate) struct EtcdConnector {
+    tls: Option<ClientTlsConfig>,
+    credential: Option<Credential>,
+    token: Arc<Mutex<Option<Token>>>,
+}
+
+impl EtcdConnector {
+    pub(crate) fn new(config: &CatalogConfig) -> Result<Self> {
+        let tls = config.tls.as_ref().map(|tls| tls.load_files()).transpose()?;
+        Ok(Self { tls, credential: config.credential.clone(), token: Arc::default() })
+    }
+
+    /// The backend connects on first use, and refuses another etcd cluster than `cluster_id`.
+    pub(crate) fn create_backend(
+        &self,
+        address: &str,
+        cluster_id: Option<u64>,
+    ) -> Result<EtcdBackend> {
+        let connection_count = Arc::default();
+        let channel = create_channel(address, self.tls.clone(), Arc::clone(&connection_count));
+        let channel = channel.map_err(|error| {
+            let cause = std::error::Error::source(&error).unwrap_or(&error);
+            Error::invalid_argument(format!("catalog endpoint '{address}': {cause}"))
+        })?;
+        Ok(EtcdBackend {
+            grpc: Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES),
+            credential: self.credential.clone(),
+            token: self.token.clone(),
+            authentication_lock: Arc::default(),
+            is_supported: Arc::default(),
+            connection_count,
+            cluster_id,
+        })
+    }
 }
 
 impl EtcdBackend {
-    /// Creates one backend for each endpoint of `config`. Each connects on first use.
-    pub(crate) fn create_all(config: &CatalogConfig) -> Result<Vec<Self>> {
-        if config.endpoints.is_empty() {
-            return Err(Error::invalid_argument("the list of catalog endpoints is empty"));
-        }
-        let tls = config.tls.as_ref().map(|tls| tls.load_files()).transpose()?;
-        let token = Arc::default();
-        let create_backend = |address: &String| {
-            let connection_count = Arc::default();
-            let channel = create_channel(address, tls.clone(), Arc::clone(&connection_count));
-            let channel = channel.map_err(|error| {
-                let cause = std::error::Error::source(&error).unwrap_or(&error);
-                Error::invalid_argument(format!("catalog endpoint '{address}': {cause}"))
-            })?;
-            Ok(Self {
-                grpc: Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES),
-                credential: config.credential.clone(),
-                token: Arc::clone(&token),
-                authentication_lock: Arc::default(),
-                is_supported: Arc::default(),
-                connection_count,
-            })
-        };
-        config.endpoints.iter().map(create_backend).collect()
-    }
-
     async fn wait_until_ready(&self) -> Result<Grpc<Channel>, Status> {
         let mut grpc = self.grpc.clone();
         grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
@@ -149,14 +162,24 @@ impl EtcdBackend {
         }
     }
 
-    /// Reads the endpoint's status, and refuses an unsupported release.
+    async fn check_supported(&self) -> CallResult<()> {
+        if !self.is_supported.load(Ordering::Relaxed) {
+            self.check_status().await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the endpoint's status, and refuses an unsupported release or another etcd cluster.
     async fn check_status(&self) -> CallResult<Option<wire::StatusResponse>> {
         let token = self.get_token().await?;
         let reply = self.send_unary(wire::STATUS_PATH, create_request((), token.clone())).await;
         let outcome = match reply {
-            Ok(status @ wire::StatusResponse { .. }) => {
-                check_etcd_version(&status.version).map(|()| Some(status))
+            Ok(wire::StatusResponse { header, .. })
+                if self.cluster_id.is_some_and(|id| id != header.cluster_id) =>
+            {
+                Err(Error::unavailable("this advertised address reaches another etcd cluster"))
             }
+            Ok(status) => check_etcd_version(&status.version).map(|()| Some(status)),
             // The embedded server has no status.
             Err(status) if status.code() == Code::Unimplemented => Ok(None),
             Err(status) if status.code() == Code::PermissionDenied => {
@@ -173,6 +196,17 @@ impl EtcdBackend {
         };
         self.is_supported.store(outcome.is_ok(), Ordering::Relaxed);
         outcome.map_err(CallError::Unsupported)
+    }
+
+    async fn list_members(&self) -> CallResult<MemberList> {
+        let token = self.get_token().await?;
+        let request = create_request(wire::MemberListRequest { linearizable: true }, token.clone());
+        match self.send_unary::<wire::MemberListResponse>(wire::MEMBER_LIST_PATH, request).await {
+            Ok(reply) => reply.try_into(),
+            // The embedded server has no members.
+            Err(status) if status.code() == Code::Unimplemented => Ok(MemberList::default()),
+            Err(status) => Err(self.convert_failure(status, token)),
+        }
     }
 
     async fn get_token(&self) -> CallResult<Option<Token>> {
@@ -225,18 +259,16 @@ fn convert_lease_reply(
 #[async_trait]
 impl Backend for EtcdBackend {
     async fn call(&self, request: &Request) -> CallResult<Response> {
-        if !self.is_supported.load(Ordering::Relaxed) {
-            self.check_status().await?;
-        }
+        self.check_supported().await?;
         match *request {
             Request::Read(ref query) => self
                 .send_authenticated(wire::RANGE_PATH, wire::RangeRequest::from(query))
                 .await
-                .map(|reply: wire::RangeResponse| Response::Range(reply.into())),
+                .map(|reply: wire::RangeResponse| reply.into()),
             Request::Transact(ref transaction) => self
                 .send_authenticated(wire::TXN_PATH, wire::TxnRequest::from(transaction))
                 .await
-                .map(|reply: wire::TxnResponse| Response::Transaction(reply.into())),
+                .map(|reply: wire::TxnResponse| reply.into()),
             Request::GrantLease { ttl_seconds } => {
                 let message = wire::LeaseGrantRequest { ttl_seconds: ttl_seconds.into() };
                 let reply = self.send_authenticated(wire::LEASE_GRANT_PATH, message).await;
@@ -257,6 +289,7 @@ impl Backend for EtcdBackend {
                 .send_authenticated(wire::COMPACT_PATH, wire::CompactionRequest { revision })
                 .await
                 .map(|()| Response::Empty),
+            Request::ListMembers => self.list_members().await.map(Response::Members),
         }
     }
 
@@ -271,14 +304,15 @@ impl Backend for EtcdBackend {
         Ok(updates.boxed())
     }
 
-    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Response> {
+        self.check_supported().await?;
         let reads = &Transaction::new([], queries.iter().cloned().map(Operation::Get));
         let send_reads = |serializable| async move {
             // etcd logs an error for each cancelled transaction, but not for a cancelled range.
             if let [query] = queries {
                 let message = wire::RangeRequest { serializable, ..query.into() };
                 let reply = self.send_authenticated(wire::RANGE_PATH, message).await;
-                return reply.map(|reply: wire::RangeResponse| vec![RangeResult::from(reply)]);
+                return reply.map(|reply: wire::RangeResponse| Response::from(reply));
             }
             let mut message = wire::TxnRequest::from(reads);
             for request in &mut message.success {
@@ -287,11 +321,11 @@ impl Backend for EtcdBackend {
                 }
             }
             let reply: wire::TxnResponse = self.send_authenticated(wire::TXN_PATH, message).await?;
-            Ok(TransactionResult::from(reply).reads)
+            Ok(reply.into())
         };
         let mut result = send_reads(true).await;
         let poll_until_applied = async move {
-            while result == Err(CallError::FutureRevision) {
+            while matches!(result, Err(CallError::FutureRevision)) {
                 sleep(APPLY_POLL_INTERVAL).await;
                 result = send_reads(true).await;
             }
@@ -315,18 +349,6 @@ impl Backend for EtcdBackend {
         let alarms = errors.iter().filter_map(|error| error.split_once("alarm:"));
         let names = BTreeSet::from_iter(alarms.map(|(_, name)| name.trim().to_owned()));
         Ok(names.into_iter().collect())
-    }
-
-    async fn list_voter_urls(&self) -> CallResult<Vec<Vec<String>>> {
-        let token = self.get_token().await?;
-        match self.send_unary(wire::MEMBER_LIST_PATH, create_request((), token.clone())).await {
-            Ok(wire::MemberListResponse { members }) => {
-                let voters = members.into_iter().filter(|member| !member.is_learner);
-                Ok(voters.map(|member| member.client_urls).collect())
-            }
-            Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
-            Err(status) => Err(self.convert_failure(status, token)),
-        }
     }
 
     async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {

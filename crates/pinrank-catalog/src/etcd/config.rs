@@ -11,7 +11,8 @@ use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 /// The settings of [`Catalog::connect`](crate::Catalog::connect).
 #[derive(Clone, Debug)]
 pub struct CatalogConfig {
-    /// The `HOST:PORT` of each etcd member, or of the embedded server.
+    /// The `HOST:PORT` of the embedded server, or of etcd members. The client also uses the addresses
+    /// that the other members advertise.
     pub endpoints: Vec<String>,
     /// The user to authenticate as.
     pub credential: Option<Credential>,

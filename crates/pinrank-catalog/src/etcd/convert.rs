@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tonic::Status;
+use tonic::codegen::http::Uri;
 
 use super::wire;
-use crate::backend::LeaseStatus;
+use crate::backend::{CallError, LeaseStatus, Member, MemberList, Response};
 use crate::{
     CatalogLeaseId, Compare, CompareOperator, CompareTarget, Event, KeyRange, KeyValue, Operation,
     RangeQuery, RangeResult, Transaction, TransactionResult,
@@ -80,7 +81,7 @@ impl From<wire::RangeRequest> for RangeQuery {
 impl From<RangeResult> for wire::RangeResponse {
     fn from(result: RangeResult) -> Self {
         Self {
-            header: wire::ResponseHeader { revision: result.revision },
+            header: wire::ResponseHeader { revision: result.revision, ..Default::default() },
             entries: result.entries.into_iter().map(Into::into).collect(),
             count: result.key_count as i64,
         }
@@ -205,7 +206,11 @@ impl From<TransactionResult> for wire::TxnResponse {
     fn from(TransactionResult { succeeded, revision, reads }: TransactionResult) -> Self {
         let responses =
             reads.into_iter().map(|read| wire::ResponseOp { range: Some(read.into()) }).collect();
-        Self { header: wire::ResponseHeader { revision }, succeeded, responses }
+        Self {
+            header: wire::ResponseHeader { revision, ..Default::default() },
+            succeeded,
+            responses,
+        }
     }
 }
 
@@ -213,6 +218,42 @@ impl From<wire::TxnResponse> for TransactionResult {
     fn from(wire::TxnResponse { header, succeeded, responses }: wire::TxnResponse) -> Self {
         let reads = responses.into_iter().filter_map(|response| response.range).map(Into::into);
         Self { succeeded, revision: header.revision, reads: reads.collect() }
+    }
+}
+
+impl From<wire::RangeResponse> for Response {
+    fn from(reply: wire::RangeResponse) -> Self {
+        let member_id = reply.header.member_id;
+        Self::Range(reply.into(), member_id)
+    }
+}
+
+impl From<wire::TxnResponse> for Response {
+    fn from(reply: wire::TxnResponse) -> Self {
+        let member_id = reply.header.member_id;
+        Self::Transaction(reply.into(), member_id)
+    }
+}
+
+impl TryFrom<wire::MemberListResponse> for MemberList {
+    type Error = CallError;
+
+    fn try_from(reply: wire::MemberListResponse) -> Result<Self, CallError> {
+        // `etcd grpc-proxy` lists its own address, without an ID.
+        if reply.members.iter().any(|member| member.id == 0) {
+            return Err(CallError::Unsupported(pinrank_core::Error::invalid_argument(
+                "it is a proxy that hides etcd's members, so its replies cannot be confirmed; list a \
+                 member in --catalog, or start the proxy with --advertise-client-url=''",
+            )));
+        }
+        let parse_address = |url: &String| Some(url.parse::<Uri>().ok()?.authority()?.to_string());
+        let mut members = Vec::from_iter(reply.members.into_iter().map(|member| Member {
+            id: member.id,
+            addresses: member.client_urls.iter().filter_map(parse_address).collect(),
+            is_voter: !member.is_learner,
+        }));
+        members.sort_by_key(|member| member.id);
+        Ok(Self { cluster_id: reply.header.cluster_id, members })
     }
 }
 

@@ -8,6 +8,6 @@ pub(crate) mod status;
 mod version;
 pub(crate) mod wire;
 
-pub(crate) use backend::EtcdBackend;
+pub(crate) use backend::EtcdConnector;
 pub use config::{CatalogConfig, CatalogTls, Credential};
 pub use version::check_etcd_version;

@@ -22,6 +22,10 @@ pub const TOKEN_HEADER: &str = "token";
 
 #[derive(Clone, PartialEq, Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -41,6 +45,8 @@ pub struct StatusResponse {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
     #[prost(bool, tag = "5")]
@@ -48,7 +54,16 @@ pub struct Member {
 }
 
 #[derive(Clone, PartialEq, Message)]
+pub struct MemberListRequest {
+    /// etcd 3.4 ignores it.
+    #[prost(bool, tag = "1")]
+    pub linearizable: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub struct MemberListResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
 }

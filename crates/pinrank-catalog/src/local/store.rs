@@ -68,12 +68,12 @@ impl Store {
         match *request {
             Request::Read(ref query) => {
                 self.check_retained(query.revision, durable_revision)?;
-                Ok(Response::Range(self.read_range(query, durable_revision)))
+                Ok(Response::Range(self.read_range(query, durable_revision), 0))
             }
             Request::Transact(ref transaction) => {
                 let revision =
                     if transaction.is_read_only() { durable_revision } else { self.revision };
-                self.apply_transaction(transaction, revision).map(Response::Transaction)
+                Ok(Response::Transaction(self.apply_transaction(transaction, revision)?, 0))
             }
             Request::GrantLease { ttl_seconds } => {
                 self.last_lease_id += 1;
@@ -85,6 +85,7 @@ impl Store {
             Request::RenewLease(id) => self.leases.reset_deadline(id).map(Response::Lease),
             Request::GetLeaseTtl(id) => self.leases.get_status(id).map(Response::Lease),
             Request::RevokeLease(id) => self.revoke_lease(id).map(|()| Response::Empty),
+            Request::ListMembers => Ok(Response::Members(Default::default())),
             Request::Compact(revision) => {
                 self.check_retained(Some(revision.saturating_sub(1)), durable_revision - 1)?;
                 self.history.compact(revision);

@@ -70,16 +70,17 @@ async fn start_cluster_with_lost_records() -> Option<EtcdCluster> {
     }
     std::fs::write(&path, bytes).unwrap();
     cluster.restart_member(0).await;
-    let endpoints = cluster.config.endpoints[..1].to_vec();
-    let config = CatalogConfig { endpoints, ..cluster.config.clone() };
-    let damaged_member = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
-    assert_eq!(damaged_member.get("key/bar").await, Ok(None));
+    cluster.connect_through(0).await;
+    let other_endpoints = cluster.config.endpoints.split_off(1);
+    assert_eq!(cluster.run_etcdctl(&["get", "key/bar"]).await, b"");
+    cluster.config.endpoints.extend(other_endpoints);
     Some(cluster)
 }
 
 #[tokio::test]
 async fn a_member_that_has_lost_records_is_outvoted() {
     let Some(cluster) = start_cluster_with_lost_records().await else { return };
+    assert!(cluster.connect_through(0).await.get("key/bar").await.unwrap().is_some());
     // Some of these clients prefer each member.
     for _ in 0..16 {
         let head = cluster.connect_client().await.get("key/head").await.unwrap();
@@ -90,18 +91,19 @@ async fn a_member_that_has_lost_records_is_outvoted() {
 }
 
 #[tokio::test]
-async fn a_client_that_reaches_only_one_listed_voter_neither_trusts_it_nor_renews_leases() {
+async fn a_client_that_reaches_only_one_voter_neither_trusts_it_nor_renews_leases() {
     let Some(mut cluster) = start_cluster_with_lost_records().await else { return };
     let catalog = cluster.connect_client().await;
     let lease = retry_until_ok(async || catalog.grant_lease(Duration::from_secs(600)).await).await;
     for index in [1, 2] {
         cluster.move_client_port(index, "127.0.0.1:0").await;
     }
-    // A client whose other endpoints are outdated keeps working.
-    let mut config = cluster.config.clone();
-    config.endpoints[1..].fill("127.0.0.1:0".into());
-    let observer = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
-    retry_until_ok(async || observer.get("end").await).await.unwrap();
+    let new_client = cluster.connect_through(0).await;
+    let outcome = retry_until_ok(async || match new_client.get("key/bar").await {
+        Err(error) if !error.message.contains("no second etcd member") => Err(error),
+        outcome => Ok(outcome),
+    });
+    assert_error(outcome.await, ErrorCode::Unavailable, &cluster.config.endpoints[2]);
 
     let error = catalog.get("key/bar").await.expect_err("the key was reported as absent");
     assert_eq!(error.code, ErrorCode::Unavailable);
@@ -111,6 +113,46 @@ async fn a_client_that_reaches_only_one_listed_voter_neither_trusts_it_nor_renew
     cluster.move_client_port(1, &cluster.config.endpoints[1].clone()).await;
     retry_until_ok(async || catalog.renew_lease(lease).await).await;
     assert_eq!(retry_until_ok(async || catalog.get("new").await).await, None);
+}
+
+#[tokio::test]
+async fn a_client_with_one_seed_starts_and_runs_without_any_one_member() {
+    let Some(mut cluster) = EtcdCluster::start(3, "http", &[]) else { return };
+    for index in 0..3 {
+        cluster.connect_through(index).await;
+    }
+    cluster.kill_member(2).await;
+    let catalog = cluster.connect_through(0).await;
+    retry_until_ok(async || catalog.put("key", "value").await).await;
+    assert!(catalog.get("key").await.unwrap().is_some());
+    assert_eq!(catalog.list_failing_endpoints().await, cluster.config.endpoints[2..]);
+
+    cluster.restart_member(2).await;
+    cluster.connect_through(2).await;
+    cluster.kill_member(0).await;
+    assert!(retry_until_ok(async || catalog.get("key").await).await.is_some());
+}
+
+#[tokio::test]
+async fn a_client_follows_a_changed_address_and_the_removal_of_a_member() {
+    let Some(mut cluster) =
+        EtcdCluster::start(2, "http", &["--strict-reconfig-check=false".into()])
+    else {
+        return;
+    };
+    cluster.connect_through(1).await;
+    let catalog = cluster.connect_through(0).await;
+    retry_until_ok(async || catalog.put("key", "value").await).await;
+    cluster.advertise_new_port(1).await;
+    cluster.connect_through(1).await;
+    assert!(catalog.get("key").await.unwrap().is_some());
+
+    let endpoint = cluster.config.endpoints.pop().unwrap();
+    let members = String::from_utf8(cluster.run_etcdctl(&["member", "list"]).await).unwrap();
+    let line = members.lines().find(|line| line.contains(&endpoint)).unwrap();
+    cluster.run_etcdctl(&["member", "remove", line.split(',').next().unwrap()]).await;
+    cluster.kill_member(1).await;
+    assert!(retry_until_ok(async || catalog.get("key").await).await.is_some());
 }
 
 /// A watch that accepted such an event would skip every later one up to that revision.

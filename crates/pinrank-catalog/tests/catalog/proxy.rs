@@ -28,15 +28,16 @@ async fn restore_snapshot(cluster: &mut EtcdCluster) {
 }
 
 /// Returns the proxy's process, and the configuration of its clients.
-fn start_proxy(cluster: &EtcdCluster) -> (Child, CatalogConfig) {
+fn start_proxy(cluster: &EtcdCluster, hides_members: bool) -> (Child, CatalogConfig) {
     let endpoint: SocketAddr = cluster.config.endpoints[0].parse().unwrap();
     let address = TcpListener::bind((endpoint.ip(), 0)).unwrap().local_addr().unwrap();
+    // The proxy connects to this address, and exits if that fails for 5 s.
+    let advertised_url = if hides_members { address.to_string() } else { String::new() };
     let proxy = Command::new("etcd")
         .current_dir(&cluster.directory)
         .args(["grpc-proxy", "start"])
         .args([format!("--endpoints={endpoint}"), format!("--listen-addr={address}")])
-        // The proxy connects to this address, and exits if that fails for 5 s.
-        .arg(format!("--advertise-client-url={address}"))
+        .arg(format!("--advertise-client-url={advertised_url}"))
         .stderr(Stdio::null())
         .kill_on_drop(true)
         .spawn()
@@ -48,7 +49,7 @@ fn start_proxy(cluster: &EtcdCluster) -> (Child, CatalogConfig) {
 async fn renewals_and_watch_events_pass_a_proxy() {
     let Some(cluster) = EtcdCluster::start(1, "http", &[]) else { return };
     let writer = cluster.connect_client().await;
-    let (_proxy, config) = start_proxy(&cluster);
+    let (_proxy, config) = start_proxy(&cluster, false);
     let catalog = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
     let lease = catalog.grant_lease(Duration::from_secs(600)).await.unwrap();
     let mut updates = catalog.watch("key", 1);
@@ -58,6 +59,18 @@ async fn renewals_and_watch_events_pass_a_proxy() {
         assert!(matches!(update, Some(WatchUpdate::Events(events)) if events.len() == 1));
         catalog.renew_lease(lease).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_proxy_that_hides_the_members_is_refused() {
+    let Some(cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    cluster.connect_client().await;
+    let (_proxy, config) = start_proxy(&cluster, true);
+    let outcome = retry_until_ok(async || match Catalog::connect(config.clone()).await {
+        Err(error) if error.is_retryable() => Err(error),
+        outcome => Ok(outcome),
+    });
+    assert_error(outcome.await, ErrorCode::InvalidArgument, "hides etcd's members");
 }
 
 #[test]
@@ -77,7 +90,7 @@ fn check_paused_node(member_ttl: Duration, min_pause_duration: Duration) {
     let _context = runtime.enter();
     let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };
     let writer = runtime.block_on(cluster.connect_client());
-    let (_proxy, config) = start_proxy(&cluster);
+    let (_proxy, config) = start_proxy(&cluster, false);
     let config = CatalogConfig { member_ttl, ..config };
     let connect_to_proxy = || retry_until_ok(async || Catalog::connect(config.clone()).await);
     let catalog = node_runtime.block_on(connect_to_proxy());

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -129,6 +129,13 @@ impl EtcdCluster {
         retry_until_ok(async || Catalog::connect(self.config.clone()).await).await
     }
 
+    /// Connects with the member at `member_index` as the only seed.
+    pub async fn connect_through(&self, member_index: usize) -> Catalog {
+        let endpoints = vec![self.config.endpoints[member_index].clone()];
+        let config = CatalogConfig { endpoints, ..self.config.clone() };
+        retry_until_ok(async || Catalog::connect(config.clone()).await).await
+    }
+
     pub async fn run_etcdctl(&self, arguments: &[&str]) -> Vec<u8> {
         let endpoints = format!("--endpoints={}", self.config.endpoints.join(","));
         let output = Command::new("etcdctl").arg(endpoints).args(arguments).output().await.unwrap();
@@ -160,6 +167,16 @@ impl EtcdCluster {
     pub async fn move_client_port(&mut self, member_index: usize, endpoint: &str) {
         self.members[member_index].0.arg(format!("--listen-client-urls=http://{endpoint}"));
         self.restart_member(member_index).await;
+    }
+
+    /// Restarts a member with a client port that it has never advertised.
+    pub async fn advertise_new_port(&mut self, member_index: usize) {
+        let old_address: SocketAddr = self.config.endpoints[member_index].parse().unwrap();
+        let listener = TcpListener::bind((old_address.ip(), 0));
+        let endpoint = listener.unwrap().local_addr().unwrap().to_string();
+        self.members[member_index].0.arg(format!("--advertise-client-urls=http://{endpoint}"));
+        self.move_client_port(member_index, &endpoint).await;
+        self.config.endpoints[member_index] = endpoint;
     }
 
     pub async fn restart_member(&mut self, member_index: usize) {
