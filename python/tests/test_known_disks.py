@@ -7,10 +7,11 @@ import pytest
 
 from support.cluster import Cluster, find_files, wait_until
 from support.data import create_table, generate_photos
-from support.rollback import accept_rollback, stop_cluster
+from support.rollback import accept_rollback, add_suggested_option, stop_cluster
 
 PHOTOS = generate_photos(20, blob_bytes=20_000)
 IMAGE = PHOTOS["image"][0].as_py()
+REFUSAL = "belongs to a history that this catalog has abandoned"
 OPTIONS = ["--store=none", "--replicas=1"]
 
 
@@ -25,6 +26,7 @@ def replace_options(command, *options):
 
 
 def start_worker(cluster, directory):
+    """Start a worker with the options of node 0, which include its `--accept-rollback`."""
     options = ["--listen=127.0.0.1:0", "--http-listen=127.0.0.1:0", f"--data-dir={directory}"]
     command = replace_options(cluster.nodes[0]["command"], "--roles=fetch", *options)
     cluster.restarted_nodes.append(worker := subprocess.Popen(command))
@@ -89,14 +91,7 @@ def clusters(tmp_path):
             yield original, copy
 
 
-WITHOUT_RUNNING_PEER = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like a return after a restore"
-)
-
-
-@pytest.mark.parametrize(
-    "is_original_running", [True, pytest.param(False, marks=WITHOUT_RUNNING_PEER)]
-)
+@pytest.mark.parametrize("is_original_running", [True, False])
 def test_node_refuses_the_catalog_of_its_clusters_copy(tmp_path, clusters, is_original_running):
     original, copy = clusters
     directory, log_path = original.data_directory / "node-1", tmp_path / "refusal.log"
@@ -110,8 +105,8 @@ def test_node_refuses_the_catalog_of_its_clusters_copy(tmp_path, clusters, is_or
     wait_until(lambda: node.poll() is not None or not find_files([directory], IMAGE))
     if not find_files([directory], IMAGE):
         pytest.fail("the node has lost its replicas")
-    assert "--catalog is not the catalog of this data directory" in log_path.read_text()
-    original.start_node(1)
+    assert REFUSAL in log_path.read_text()
+    original.start_node(1) if is_original_running else original.start_processes()
     rows = original.connect_client().open_table("photos").scan(columns=["image"]).to_arrow()
     assert rows.sort_by("id")["image"].to_pylist() == PHOTOS["image"].to_pylist()
 
@@ -126,33 +121,10 @@ def test_copy_of_a_directory_joins_the_copy_while_the_original_runs(tmp_path, cl
     assert find_files([original.data_directory], IMAGE)
 
 
-@pytest.mark.parametrize("moved_index", [0, 1])
-def test_node_refuses_the_copy_if_the_coordinator_has_no_other_role(tmp_path, moved_index):
-    with Cluster(tmp_path / "original", *OPTIONS, node_count=2) as original:
-        stop_cluster(original)
-        ignore = shutil.ignore_patterns("node-*")
-        shutil.copytree(original.data_directory, tmp_path / "copy", ignore=ignore)
-        original.start_processes()
-        roles, nodes = ["coordinator", "fetch"], []
-        # The lists keep the addresses of the first two nodes, which have all roles.
-        urls = [url.replace("127.0.0.1", "127.0.0.2") for url in original.urls]
-        for role, url in zip(roles, urls, strict=True):
-            options = [f"--roles={role}", f"--data-dir={tmp_path / role}"]
-            options += [f"--listen={url.partition('//')[2]}", "--http-listen=127.0.0.1:0"]
-            nodes.append(subprocess.Popen(replace_options(original.nodes[0]["command"], *options)))
-        original.restarted_nodes += nodes
-        for role, url in zip(roles, urls, strict=True):
-            wait_for_record(tmp_path / role, url)
-        original.kill_node(0)
-        original.kill_node(1)
-        for role, url in zip(roles, reversed(urls), strict=True):
-            wait_for_record(tmp_path / role, url)
-        copy = Cluster(tmp_path / "copy", *OPTIONS, node_count=1)
-        accept_rollback(copy)
-        with copy:
-            nodes[moved_index].kill()
-            nodes[moved_index].wait()
-            options = [word for word in copy.nodes[0]["command"] if word.startswith("--catalog")]
-            command = replace_options(nodes[moved_index].args, *options)
-            result = subprocess.run(command, capture_output=True, text=True, timeout=30)
-        assert "--catalog is not the catalog of this data directory" in result.stderr
+def test_stopped_cluster_waits_for_a_coordinator_until_it_is_declared_lost(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=2) as cluster:
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+    cluster = Cluster(tmp_path / "cluster", node_count=1)
+    add_suggested_option(cluster, "--lost-coordinators")
+    with cluster:
+        assert cluster.connect_client().open_table("photos").count_rows() == len(PHOTOS)

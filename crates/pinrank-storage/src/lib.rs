@@ -33,7 +33,7 @@ pub use contents::{FileContents, FileContentsBuilder};
 pub use controller::{LiveFileListing, LiveFiles};
 pub use disk::{OpenFile, UploadKind};
 pub use health::LocalHealth;
-pub use protocol::{HISTORY_ID_METHOD, STORE_PROBE_METHOD};
+pub use protocol::STORE_PROBE_METHOD;
 pub use references::{ObjectRoot, is_reference_record};
 pub use shared_runs::SharedRuns;
 pub use status::{

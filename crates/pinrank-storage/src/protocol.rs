@@ -24,9 +24,6 @@ pub(crate) const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// The method by which a starting node compares its store with that of a peer.
 pub const STORE_PROBE_METHOD: &str = FindStoreProbe::METHOD;
 
-/// The method by which a starting node compares its catalog with that of a former peer.
-pub const HISTORY_ID_METHOD: &str = GetHistoryId::METHOD;
-
 /// The limit on [`ReadRange::length`].
 pub(crate) const MAX_READ_BYTES: usize = 2 << 20;
 
@@ -59,7 +56,6 @@ define_requests! {
     Reconcile: "storage.reconcile" => ReconcileReport;
     ReleaseFiles: "storage.release_files" => ();
     FindStoreProbe: "storage.find_store_probe" => bool;
-    GetHistoryId: "storage.get_history_id" => (NodeId, Option<u64>);
     VerifyStoredRange: "storage.verify_stored_range" => ();
     ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
     ListCachedFiles: "storage.list_cached_files" => Vec<FileId>;
@@ -195,10 +191,6 @@ pub(crate) struct FindStoreProbe {
     pub node_id: NodeId,
     pub nonce: u64,
 }
-
-/// Returns the node's ID, and the ID of the history that it has just read from its catalog.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetHistoryId;
 
 /// Tells the controller that a read of the store has found a range damaged or missing.
 #[derive(Serialize, Deserialize)]

@@ -15,13 +15,17 @@ def stop_cluster(cluster):
 
 
 def accept_rollback(cluster):
-    """Add the option that a refused start names to the command of the stopped `cluster`."""
+    add_suggested_option(cluster, "--accept-rollback")
+
+
+def add_suggested_option(cluster, name):
+    """Add the option `name` that a refused start names to the command of the stopped `cluster`."""
     log_path = cluster.data_directory / "node-0.log"
     log_path.unlink(missing_ok=True)
     with log_path.open("a") as log:
         cluster.process = subprocess.Popen(cluster.command, stderr=log)
     try:
-        option = wait_until(lambda: re.search(r"(--accept-rollback=\d+)\D", log_path.read_text()))
+        option = wait_until(lambda: re.search(rf"({name}=\d+)\D", log_path.read_text()))
     finally:
         stop_cluster(cluster)
     cluster.command.append(option[1])

@@ -193,6 +193,7 @@ pub async fn open_directory(
         secret_fingerprint: "fingerprint".into(),
         replacement_fingerprint: None,
         accepted_rollback_id: None,
+        lost_coordinators_id: None,
         peers: Arc::new(NoEvidence),
         store: Some(Arc::new(NoEvidence)),
     };

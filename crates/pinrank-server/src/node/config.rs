@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub replacement_fingerprint: Option<String>,
     /// The ID of a catalog rollback to accept.
     pub accepted_rollback_id: Option<u64>,
+    /// The ID of the one start for which the operator declares the absent coordinators lost.
+    pub lost_coordinators_id: Option<u64>,
     /// Enables TLS on both ports and on connections to other nodes.
     pub tls: Option<TlsPaths>,
     /// Allows plaintext on an address other than loopback.

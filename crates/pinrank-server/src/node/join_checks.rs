@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use pinrank_catalog::{CallerVerifier, Catalog, Evidence, JoinOptions, NodeIdentity, PeerClient};
 use pinrank_core::{Result, TokenId};
 use pinrank_rpc::{Request, Router, RpcClient, Secret};
-use pinrank_storage::{HISTORY_ID_METHOD, STORE_PROBE_METHOD};
+use pinrank_storage::STORE_PROBE_METHOD;
 use serde::{Deserialize, Serialize};
 
 use super::NodeConfig;
@@ -39,6 +39,7 @@ pub(super) async fn create_join_options(config: &NodeConfig) -> Result<JoinOptio
         secret_fingerprint: format_fingerprint(&config.secret),
         replacement_fingerprint: config.replacement_fingerprint.clone(),
         accepted_rollback_id: config.accepted_rollback_id,
+        lost_coordinators_id: config.lost_coordinators_id,
         peers: Arc::new(Peers(config.create_rpc_client(TokenId::generate())?)),
         store: config.storage.open_evidence_store().await?,
     })
@@ -49,8 +50,7 @@ pub(super) fn add_routes(router: &mut Router, identity: &NodeIdentity, catalog: 
     router.set_node_check(move |name, token_id| {
         // These change nothing. Their callers are `cluster up` and starting nodes, also those of a copy.
         let is_exempt =
-            [GetEvidence::METHOD, HISTORY_ID_METHOD, NODE_STATUS_METHOD, STORE_PROBE_METHOD]
-                .contains(&name);
+            [GetEvidence::METHOD, NODE_STATUS_METHOD, STORE_PROBE_METHOD].contains(&name);
         let verifier = verifier.clone();
         async move { if is_exempt { Ok(()) } else { verifier.verify_caller(token_id).await } }
     });

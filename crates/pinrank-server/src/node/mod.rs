@@ -12,7 +12,7 @@ use std::time::Duration;
 use pinrank_catalog::{
     Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, Roles, open_data_directory,
 };
-use pinrank_core::{Error, Result, TokenId};
+use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
 use pinrank_storage::{PreparedStorage, Storage};
 use pinrank_table::Tables;
@@ -61,8 +61,6 @@ impl Node {
         let catalog = Catalog::connect(config.catalog.clone()).await?;
         catalog.check_compaction_permission().await?;
         let join_options = join_checks::create_join_options(config).await?;
-        let peer_client = config.create_rpc_client(TokenId::generate())?;
-        config.storage.verify_history(&catalog, &join_options.address, &peer_client).await?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
         // It has its own client, because a call to a node that is starting too marks it as suspect.

@@ -3,13 +3,13 @@
 //! A restored catalog lacks the nodes that joined after its backup, so only these files can make an
 //! erasure wait for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use pinrank_catalog::{Mirror, decode_value, decode_versioned_value, encode_versioned_value};
+use pinrank_catalog::{Mirror, decode_value, decode_versioned_value, encode_value};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, NodeId, Result, compute_checksum};
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,8 @@ use crate::tombstone::MARKERS_PREFIX;
 
 /// It has the CRC-32C of a catalog value, followed by that value.
 const FILE_NAME: &str = "known-disks";
-/// Version 1 lacks [`KnownDisks::coordinator_addresses`].
-const FORMAT_VERSION: u8 = 2;
+/// Release 0.2.0 wrote this version, which appends a field that is not used. Nodes write version 1.
+const EXTENDED_FORMAT_VERSION: u8 = 2;
 const INTERVALS_BETWEEN_ATTEMPTS: u32 = 10;
 /// Only this many nodes with just the fetch role watch the markers and the caches, because all of
 /// them would cost nodes x nodes events. The others list only the workers of the placement map.
@@ -42,9 +42,6 @@ pub(super) struct KnownDisks {
     pub workers: NodeAddresses,
     /// The nodes with another cache on their disks.
     pub caches: NodeAddresses,
-    /// The running coordinators, of which a node with just the fetch role knows only the controller.
-    /// Their disks may have no rows, but they can tell whether the history is still in use.
-    pub coordinator_addresses: BTreeSet<String>,
 }
 
 impl KnownDisks {
@@ -87,18 +84,20 @@ impl KnownDisks {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let value = encode_versioned_value(FORMAT_VERSION, self);
+        let value = encode_value(self);
         [&compute_checksum(&value).to_le_bytes(), &value[..]].concat()
     }
 
     fn decode(bytes: &[u8], location: impl Display) -> Result<Option<Self>> {
         match bytes.split_first_chunk() {
             Some((checksum, value)) if *checksum == compute_checksum(value).to_le_bytes() => {
-                if value.first() != Some(&1) {
-                    return decode_versioned_value(FORMAT_VERSION, value).map(Some);
+                match value.first() {
+                    Some(&EXTENDED_FORMAT_VERSION) => {
+                        decode_versioned_value(EXTENDED_FORMAT_VERSION, value)
+                    }
+                    _ => decode_value(value),
                 }
-                let (history_id, workers, caches) = decode_value(value)?;
-                Ok(Some(Self { history_id, workers, caches, ..Self::default() }))
+                .map(Some)
             }
             _ => {
                 tracing::warn!(%location, "ignoring a damaged {FILE_NAME} file");
@@ -169,8 +168,7 @@ async fn wait_after_failure(context: &Context, error: Error) {
 async fn follow_catalog(context: &Context, sender: &watch::Sender<KnownDisks>) -> Result<()> {
     let history_id = read_history_id(&context.catalog).await?;
     let send_disks = |workers, caches| {
-        let coordinator_addresses = list_coordinator_addresses(context);
-        let disks = KnownDisks { history_id, workers, caches, coordinator_addresses };
+        let disks = KnownDisks { history_id, workers, caches };
         if *sender.borrow() != disks {
             sender.send_replace(disks);
         }
@@ -187,7 +185,6 @@ async fn follow_catalog(context: &Context, sender: &watch::Sender<KnownDisks>) -
     let markers = Mirror::start(context.catalog.clone(), MARKERS_PREFIX).await?;
     let caches = Mirror::start(context.catalog.clone(), DISK_CACHES_PREFIX).await?;
     let (mut marker_updates, mut cache_updates) = (markers.subscribe(), caches.subscribe());
-    let mut node_updates = context.nodes.clone();
     loop {
         let map = context.placement.get_map();
         let mut workers = list_nodes(&markers);
@@ -196,20 +193,9 @@ async fn follow_catalog(context: &Context, sender: &watch::Sender<KnownDisks>) -
         tokio::select! {
             Ok(()) = marker_updates.changed() => {}
             Ok(()) = cache_updates.changed() => {}
-            Ok(()) = node_updates.changed() => {}
             () = context.placement.wait_for_change(&map) => {}
         }
     }
-}
-
-fn list_coordinator_addresses(context: &Context) -> BTreeSet<String> {
-    let nodes = context.nodes.borrow().clone();
-    let coordinators = nodes.iter().filter(|node| node.roles.coordinator);
-    (coordinators.map(|node| node.address.clone()))
-        .chain(context.placement.get_map().controller_address.clone())
-        // A node that is stopping has left the members.
-        .chain(context.is_coordinator.then(|| context.address.clone()))
-        .collect()
 }
 
 fn list_nodes(mirror: &Mirror<OfflineNode>) -> NodeAddresses {
@@ -219,15 +205,18 @@ fn list_nodes(mirror: &Mirror<OfflineNode>) -> NodeAddresses {
 
 #[cfg(test)]
 mod tests {
+    use pinrank_catalog::encode_versioned_value;
+
     use super::*;
 
     #[test]
-    fn file_of_version_1_is_decoded() {
+    fn file_of_version_2_is_decoded() {
         let workers = NodeAddresses::from([(NodeId::generate(), "worker:1".to_owned())]);
         let caches = NodeAddresses::from([(NodeId::generate(), "search:2".to_owned())]);
-        let value = encode_versioned_value(1, &(Some(7_u64), &workers, &caches));
+        let value =
+            encode_versioned_value(2, &(Some(7_u64), &workers, &caches, vec!["coordinator:3"]));
         let bytes = [&compute_checksum(&value).to_le_bytes(), &value[..]].concat();
-        let expected = KnownDisks { history_id: Some(7), workers, caches, ..Default::default() };
+        let expected = KnownDisks { history_id: Some(7), workers, caches };
         assert!(KnownDisks::decode(&bytes, FILE_NAME).unwrap() == Some(expected));
     }
 }

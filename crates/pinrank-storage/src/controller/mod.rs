@@ -35,8 +35,7 @@ pub(crate) use self::store_damage::send_damage_reports;
 use crate::context::Context;
 use crate::placement::PlacementMap;
 use crate::protocol::{
-    AwaitRound, GetHistoryId, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound,
-    VerifyStoredRange,
+    AwaitRound, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound, VerifyStoredRange,
 };
 use crate::status::RoundReport;
 use crate::{ReplicationStatus, StorageStatus, UnreadableFile, placement, tombstone};
@@ -127,9 +126,6 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
         let live_files = context.controller.live_files.get().and_then(Weak::upgrade);
         let live_files = live_files.ok_or_else(|| Error::unavailable("no controller runs here"))?;
         live_files.list_blobs(pack).await
-    });
-    context.add_route(router, |context, GetHistoryId| async move {
-        Ok((context.node_id, rollback::read_history_id(&context.catalog).await?))
     });
     context.add_route(router, |context, AwaitRound| async move {
         Ok(context.controller.await_round().await)

@@ -1,63 +1,15 @@
-//! Starts the deletion of the files that a rolled-back catalog does not know, and keeps a node
-//! from such a catalog while the original is in use.
+//! Starts the deletion of the files that a rolled-back catalog does not know.
 
-use std::time::Duration;
-
-use futures::future::try_join_all;
 use pinrank_catalog::{Catalog, MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
-use pinrank_core::{Error, Result};
-use pinrank_rpc::RpcClient;
-use rand::seq::IteratorRandom;
+use pinrank_core::Result;
 
 use super::known_disks::{KnownDisks, NodeAddresses, list_eligible_workers};
 use crate::context::Context;
 use crate::pending::PendingDeletion;
-use crate::protocol::GetHistoryId;
-use crate::{OfflineNode, StorageConfig, caches, tombstone};
+use crate::{OfflineNode, caches, tombstone};
 
 /// Has the ID of the catalog's history, once a rollback has been accepted.
 const HISTORY_KEY: &str = "storage/history";
-
-const PEER_SAMPLE_SIZE: usize = 8;
-const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-
-impl StorageConfig {
-    /// Refuses a catalog with another history than the data directory's, if a node still runs on
-    /// that history. Call it before the directory is opened, which binds it to `catalog`.
-    pub async fn verify_history(
-        &self,
-        catalog: &Catalog,
-        own_address: &str,
-        rpc_client: &RpcClient,
-    ) -> Result<()> {
-        // Opening the directory reports an unusable one.
-        let Ok(Some(disks)) = KnownDisks::read(&self.data_directory).await else { return Ok(()) };
-        let KnownDisks { history_id, mut workers, caches, coordinator_addresses } = disks;
-        workers.extend(caches);
-        let mut peers =
-            Vec::from_iter(workers.into_iter().map(|(id, address)| (Some(id), address)));
-        peers.extend(coordinator_addresses.into_iter().map(|address| (None, address)));
-        // A directory at another address may be a copy too, as in a restore drill.
-        let is_listed = peers.extract_if(.., |(_, address)| address == own_address).count() > 0;
-        if !is_listed || read_history_id(catalog).await? == history_id {
-            return Ok(());
-        }
-        let peers = peers.into_iter().choose_multiple(&mut rand::rng(), PEER_SAMPLE_SIZE);
-        let checks = peers.into_iter().map(|(expected_id, address)| async move {
-            let reply = rpc_client.call(&address, &GetHistoryId, PEER_TIMEOUT).await;
-            let Ok((node_id, peer_history_id)) = reply else { return Ok(()) };
-            if peer_history_id != history_id || expected_id.is_some_and(|id| id != node_id) {
-                return Ok(());
-            }
-            Err(Error::invalid_argument(format!(
-                "--catalog is not the catalog of this data directory, which node {node_id} at \
-                 {address} still uses; one of the two is a copy. Correct the option, or, to discard \
-                 the writes that --catalog lacks, stop all nodes of the other catalog first"
-            )))
-        });
-        try_join_all(checks).await.map(drop)
-    }
-}
 
 /// The first node of a history records the disks of the restored catalog. Each node adds those in
 /// its own file and in the store's, if that file is of an abandoned history.

@@ -119,6 +119,7 @@ impl NodeCommand {
             secret: read_secret(&self.secret_file)?,
             replacement_fingerprint: self.recovery.replace_secret,
             accepted_rollback_id: self.recovery.accept_rollback,
+            lost_coordinators_id: self.recovery.lost_coordinators,
             tls: self.options.get_tls_paths(),
             is_insecure: self.options.insecure,
             retention: self.options.get_retention(),

@@ -10,6 +10,9 @@ pub struct RecoveryOptions {
     /// Accept a catalog that was restored from a backup, discarding all later writes
     #[arg(long, value_name = "ID")]
     pub(super) accept_rollback: Option<u64>,
+    /// Start a stopped cluster without the coordinators that do not return
+    #[arg(long, value_name = "ID")]
+    pub(super) lost_coordinators: Option<u64>,
     /// Make this node's secret the cluster's, which stops nodes with the old one
     #[arg(long, value_name = "FINGERPRINT")]
     pub(super) replace_secret: Option<String>,
@@ -25,6 +28,7 @@ impl RecoveryOptions {
     pub fn format_arguments(&self) -> impl Iterator<Item = String> {
         let rollback = self.accept_rollback.map(|id| format!("--accept-rollback={id}"));
         let secret = self.replace_secret.as_ref().map(|value| format!("--replace-secret={value}"));
-        rollback.into_iter().chain(secret)
+        let lost = self.lost_coordinators.map(|id| format!("--lost-coordinators={id}"));
+        [rollback, lost, secret].into_iter().flatten()
     }
 }

@@ -97,16 +97,18 @@ impl Admission<'_> {
 
     /// Verifies the catalog against `local_evidence` and the store. Without either, a running node
     /// must supply evidence, because the nodes that are down might disprove the catalog. After the
-    /// restore `restore_id`, every node must have verified it.
+    /// restore `restore_id`, every node must have verified it, and otherwise, unless a node is
+    /// running, every coordinator.
     pub async fn check_history(
         &self,
         local_evidence: Option<&Evidence>,
         restore_id: Option<u64>,
     ) -> Result<()> {
-        let mut is_verified = false;
+        let (mut is_verified, mut required_acceptance) = (false, None);
         if let Some(evidence) = local_evidence {
             let view = self.verifier.verify_evidence(evidence, "its data directory").await?;
             is_verified = !view.is_void(evidence);
+            required_acceptance = (!is_verified).then_some(view.state.history_id);
         }
         if let Some(store) = &self.options.store {
             if let Some(rollback_id) = self.check_store(&**store).await? {
@@ -120,13 +122,20 @@ impl Admission<'_> {
             }
             confirm_restore(&self.verifier.catalog, restore_id, self.node_id).await?;
         }
-        if !is_verified {
-            self.check_history_with_peer().await?;
-        } else if self.options.store.is_none() {
-            // The directory may have been copied together with the catalog.
-            self.verify_peer_evidence().await?;
+        if let Some(history_id) = required_acceptance
+            && self.options.accepted_rollback_id != Some(history_id)
+        {
+            return Err(Error::invalid_argument(format!(
+                "it belongs to a history that this catalog has abandoned, and may have the only \
+                 copies of later writes. If --catalog is a copy of its catalog, correct the \
+                 option; to discard those writes and delete their files, start this node with \
+                 --accept-rollback={history_id}"
+            )));
         }
-        Ok(())
+        if !is_verified {
+            return self.check_history_with_peer().await;
+        }
+        self.wait_for_coordinators().await
     }
 
     /// Refuses a store that has another history. Returns the ID by which the operator has accepted it.
@@ -231,8 +240,13 @@ impl Admission<'_> {
         if self.options.accepted_rollback_id == Some(rollback_id) {
             return self.accept_unproven_rollback(rollback_id).await;
         }
+        if self.has_serving_peer().await? {
+            return Ok(());
+        }
+        let coordinators = self.list_coordinators().await?;
         for delay in PEER_RETRY_DELAYS_MS.map(Duration::from_millis) {
-            if self.verify_peer_evidence().await? {
+            self.confirm_catalog(&coordinators).await?;
+            if self.has_serving_peer().await? {
                 return Ok(());
             }
             catalog.sleep_with_jitter(delay).await;
@@ -244,8 +258,8 @@ impl Admission<'_> {
         )))
     }
 
-    /// Verifies the first reply of a sample of the members. Returns whether there was one.
-    async fn verify_peer_evidence(&self) -> Result<bool> {
+    /// Returns whether one of a sample of the members answers with evidence that the catalog continues.
+    pub async fn has_serving_peer(&self) -> Result<bool> {
         // The members that follow this node's random ID, and the first ones in case there are none.
         let all_members = KeyRange::prefix(MEMBER_PREFIX);
         let start = KeyRange::key(format!("{MEMBER_PREFIX}{}", self.node_id)).end;
@@ -263,8 +277,18 @@ impl Admission<'_> {
         }
         while let Some((reply, address)) = replies.next().await {
             if let Some(evidence) = reply.ok().filter(|evidence| self.is_same_cluster(evidence)) {
-                let source = format!("the node at {address}");
-                return self.verifier.verify_evidence(&evidence, &source).await.map(|_| true);
+                // Only a peer can show that the directory was copied together with the catalog.
+                // With a store, the peer at a former address may be the one that runs on a copy.
+                let view = match self.options.store {
+                    None => {
+                        let source = format!("the node at {address}");
+                        self.verifier.verify_evidence(&evidence, &source).await?
+                    }
+                    Some(_) => self.verifier.read_view(evidence.node_id).await?,
+                };
+                if !view.is_void(&evidence) && view.find_contradiction(&evidence).is_none() {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

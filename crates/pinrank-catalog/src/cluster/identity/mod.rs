@@ -2,6 +2,7 @@
 
 mod admission;
 mod callers;
+mod cold_start;
 mod evidence;
 mod finalization;
 mod restore;
@@ -65,6 +66,8 @@ pub struct JoinOptions {
     pub replacement_fingerprint: Option<String>,
     /// The ID of the one rollback that the operator accepts.
     pub accepted_rollback_id: Option<u64>,
+    /// The ID of the one start for which the operator declares the absent coordinators lost.
+    pub lost_coordinators_id: Option<u64>,
     /// Reaches the other nodes.
     pub peers: Arc<dyn PeerClient>,
     /// The cluster's store, if it has one.

@@ -1,7 +1,7 @@
 //! Keeps every node from a restored catalog until all have compared it with their evidence.
 //!
-//! A node that has been down since before a backup cannot disprove it. It cannot wait for the others
-//! at every start either, because they may be lost. So it waits only after a restore.
+//! A node that has been down since before a backup cannot disprove it. An ordinary start waits only
+//! for a running node or for the coordinators. After the restore of a snapshot, it waits for every node.
 
 use std::collections::HashSet;
 
@@ -71,7 +71,7 @@ pub(super) async fn confirm_restore(
         return Err(Error::unavailable(format!(
             "the catalog was restored from a snapshot, and may lack writes that are known to the \
              nodes that have not started since ({} in all, including {address}); start them, or, \
-             to discard any later writes and delete their files, start one node with \
+             to discard any later writes and delete their files, start each node with \
              --accept-rollback={restore_id}",
             nodes.len()
         )));

@@ -1,9 +1,11 @@
 //! Seeded histories of writes, backups, rollbacks, crashes, partitions and fresh nodes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use pinrank_core::ErrorCode;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,8 +16,8 @@ use super::*;
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 use crate::local::{DurableState, LocalBackend};
 use crate::{
-    KeyRange, KeyValue, Membership, NodeInfo, RangeResult, Revision, Roles, WatchStream,
-    encode_value,
+    KeyRange, KeyValue, Membership, NODE_PREFIX, NodeInfo, RangeResult, Revision, Roles,
+    WatchStream, encode_value,
 };
 
 const NODE_COUNT: usize = 3;
@@ -91,6 +93,8 @@ struct Cluster {
     environment: Arc<Environment>,
     directory: TempDir,
     options: JoinOptions,
+    /// Whether a start waits for the other nodes, as for coordinators.
+    registers_nodes: bool,
 }
 
 impl Cluster {
@@ -101,11 +105,18 @@ impl Cluster {
             secret_fingerprint: "first".into(),
             replacement_fingerprint: None,
             accepted_rollback_id: None,
+            lost_coordinators_id: None,
             peers: environment.clone(),
             store: has_store.then(|| environment.clone() as _),
         };
         let server = Arc::new(Mutex::new(LocalBackend::in_memory()));
-        Self { server, environment, directory: tempfile::tempdir().unwrap(), options }
+        Self {
+            server,
+            environment,
+            directory: tempfile::tempdir().unwrap(),
+            options,
+            registers_nodes: false,
+        }
     }
 
     fn connect(&self) -> (Catalog, Arc<Link>) {
@@ -129,7 +140,10 @@ impl Cluster {
             roles: Roles::ALL,
             search_group: None,
         };
-        let _membership = Membership::join(catalog.clone(), node).await?;
+        let _membership = Membership::join(catalog.clone(), node.clone()).await?;
+        if self.registers_nodes {
+            catalog.put(&format!("{NODE_PREFIX}{}", node.id), encode_value(&node)).await?;
+        }
         if let Some(store) = options.store {
             identity.attach_store(store).await;
         }
@@ -288,23 +302,87 @@ async fn a_node_without_evidence_stops_when_another_disproves_the_catalog() {
     assert_eq!(parse_rollback_id(&cluster.wait_for_exit(1).await), rollback_id);
 }
 
-/// A known issue: a copy of the catalog's files shows no restore, and only the node that is down has
-/// the evidence.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "node 1 served a backup")]
-async fn a_node_that_was_down_since_before_a_backup_does_not_serve_it() {
-    let cluster = Cluster::new(false);
-    for index in 0..2 {
+/// Returns a cluster of `node_count` running coordinators.
+async fn start_coordinators(has_store: bool, node_count: usize) -> Cluster {
+    let cluster = Cluster { registers_nodes: true, ..Cluster::new(has_store) };
+    for index in 0..node_count {
         cluster.start_node(index).await.unwrap();
     }
-    cluster.kill_node(1).await;
-    let backup = cluster.create_backup().await;
-    cluster.write_value(0, 1).await;
-    cluster.map_node(0, |node| node.catalog.clone()).unwrap().wait_for_evidence().await;
-    cluster.kill_node(0).await;
-    cluster.restore_backup(&backup, 0).await;
-    cluster.start_node(1).await.ok();
-    assert_ne!(cluster.read_value(1).await, Some(0), "node 1 served a backup");
+    cluster
+}
+
+/// Kills `indexes`, and then starts them at the same time.
+async fn restart_nodes(cluster: &Cluster, indexes: Range<usize>) -> Vec<Result<()>> {
+    for index in indexes.clone() {
+        cluster.kill_node(index).await;
+    }
+    join_all(indexes.map(|index| cluster.start_node(index))).await
+}
+
+/// A copy of the catalog's files shows no restore, and only the node that is down has the evidence.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_down_since_before_a_backup_does_not_serve_it() {
+    for has_store in [false, true] {
+        let cluster = start_coordinators(has_store, 2).await;
+        // The backup has the confirmations of this start.
+        assert_eq!(restart_nodes(&cluster, 0..2).await, [Ok(()), Ok(())]);
+        cluster.kill_node(1).await;
+        let backup = cluster.create_backup().await;
+        let stored_evidence = *cluster.environment.stored_evidence.lock();
+        cluster.write_value(0, 1).await;
+        cluster.map_node(0, |node| node.catalog.clone()).unwrap().wait_for_evidence().await;
+        cluster.kill_node(0).await;
+        cluster.restore_backup(&backup, 0).await;
+        *cluster.environment.stored_evidence.lock() = stored_evidence;
+        assert!(cluster.start_node(1).await.unwrap_err().message.contains("including 0"));
+        for outcome in restart_nodes(&cluster, 0..2).await {
+            assert!(outcome.unwrap_err().message.contains("was rolled back"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_coordinator_stops_only_a_start_without_any_running_node() {
+    for has_store in [false, true] {
+        let mut cluster = start_coordinators(has_store, 3).await;
+        cluster.kill_node(2).await;
+        for index in 0..2 {
+            assert_eq!(restart_nodes(&cluster, index..index + 1).await, [Ok(())]);
+        }
+        let error = restart_nodes(&cluster, 0..2).await.remove(0).unwrap_err();
+        let (_, override_id) = error.message.rsplit_once("--lost-coordinators=").unwrap();
+        cluster.options.lost_coordinators_id = Some(override_id.parse().unwrap());
+        for index in 0..2 {
+            cluster.start_node(index).await.unwrap();
+        }
+        // The option stays in place, and must not cover the next start.
+        assert!(restart_nodes(&cluster, 0..2).await.iter().all(Result::is_err));
+
+        // An empty directory at its address replaces the coordinator.
+        fs::remove_dir_all(cluster.get_path(2)).unwrap();
+        assert_eq!(restart_nodes(&cluster, 0..3).await, [Ok(()), Ok(()), Ok(())]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_directory_of_an_abandoned_history_needs_its_own_acceptance() {
+    let original = start_coordinators(false, 2).await;
+    let mut copy = copy_cluster(&original).await;
+    original.write_value(0, 1).await;
+    sleep(Duration::from_secs(2)).await;
+    let rollback_id = parse_rollback_id(&copy.start_node(2).await.unwrap_err());
+    copy.options.accepted_rollback_id = Some(rollback_id);
+    copy.start_node(2).await.unwrap();
+    for index in 0..2 {
+        original.kill_node(index).await;
+    }
+    fs::rename(original.get_path(0), copy.get_path(0)).unwrap();
+    copy.options =
+        JoinOptions { peers: copy.environment.clone(), accepted_rollback_id: None, ..copy.options };
+    assert_eq!(parse_rollback_id(&copy.start_node(0).await.unwrap_err()), rollback_id);
+    copy.options.accepted_rollback_id = Some(rollback_id);
+    copy.start_node(0).await.unwrap();
+    assert_eq!(copy.read_value(0).await, Some(0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -157,7 +157,7 @@ pub(super) fn check_no_rollback(state: &ClusterState) -> Result<()> {
     let Some(Rollback { id, cause, .. }) = &state.rollback else { return Ok(()) };
     Err(Error::data_corrupted(format!(
         "the catalog was rolled back, or is a copy of a catalog that has changed since: {cause}; \
-         to discard all later writes and delete their files, start one node with \
+         to discard all later writes and delete their files, start each node with \
          --accept-rollback={id}"
     )))
 }

@@ -254,7 +254,10 @@ impl Witness {
         }
         verifier.check_secret(&view.state).err().unwrap_or_else(|| {
             Error::conflict(if view.is_void(&evidence) {
-                format!("rollback {} was accepted; restart this node", view.state.history_id)
+                format!(
+                    "a rollback was accepted; restart this node with --accept-rollback={}",
+                    view.state.history_id
+                )
             } else {
                 let node_id = evidence.node_id;
                 format!("another process has started on a copy of node {node_id}'s data directory")

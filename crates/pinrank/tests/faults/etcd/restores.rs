@@ -145,18 +145,25 @@ async fn a_refused_host_keeps_etcd_running_for_the_node_that_accepts_the_rollbac
     };
     save_snapshot(&deployment).await?;
     deployment.kill_hosts(&[0, 1, 2, 3]).await?;
-    // The checkpoint of this start disproves the snapshot.
-    deployment.start_host(0, &[])?;
-    deployment.wait_for_host(0).await;
-    deployment.kill_hosts(&[0]).await?;
+    // The checkpoints of this start disprove the snapshot.
+    deployment.start_all_hosts(&[]).await?;
+    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
     restore_snapshot(&deployment).await?;
 
     deployment.start_host(0, &[])?;
     deployment.wait_for_log(0, "--accept-rollback=").await;
-    deployment.start_host(3, &["--", &find_acceptance_option(&deployment.read_log(0))])?;
-    for index in [3, 0] {
-        deployment.wait_for_host(index).await;
-    }
+    let option = find_acceptance_option(&deployment.read_log(0));
+    deployment.start_host(3, &["--", &option])?;
+    deployment.wait_for_host(3).await;
+    accept_on_first_host(&mut deployment, &option).await
+}
+
+/// Host 0 was started without `option`, which its own directory needs too.
+async fn accept_on_first_host(deployment: &mut Deployment, option: &str) -> Result<()> {
+    deployment.wait_for_log(0, "a history that this catalog has abandoned").await;
+    deployment.kill_hosts(&[0]).await?;
+    deployment.start_host(0, &["--", option])?;
+    deployment.wait_for_host(0).await;
     Ok(())
 }
 
@@ -188,10 +195,10 @@ async fn a_refused_host_that_has_lost_the_quorum_starts_once_the_rollback_is_acc
     deployment.kill_hosts(&[1, 2]).await?;
     wait_until(async || read_refusal(&deployment).contains("UNAVAILABLE")).await;
 
-    deployment.start_host(1, &["--", &find_acceptance_option(&read_refusal(&deployment))])?;
-    deployment.start_host(2, &[])?;
-    for index in 0..3 {
+    let option = find_acceptance_option(&read_refusal(&deployment));
+    (1..3).try_for_each(|index| deployment.start_host(index, &["--", &option]))?;
+    for index in 1..3 {
         deployment.wait_for_host(index).await;
     }
-    Ok(())
+    accept_on_first_host(&mut deployment, &option).await
 }
