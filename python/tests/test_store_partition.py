@@ -38,6 +38,8 @@ def test_uploads_avoid_a_coordinator_that_has_reported_its_store_unavailable(tmp
         should_throttle=lambda *_: is_partitioned.is_set(),
         get_delay_seconds=s3.get_delay_seconds,
         damage_reply=s3.damage_reply,
+        header_overrides=s3.header_overrides,
+        archived_paths=s3.archived_paths,
     )
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
 

@@ -135,26 +135,35 @@ impl ClusterHarness {
 
     /// Starts an ended node on its old ports, and waits until it accepts a client.
     pub async fn restart_node(&mut self, index: usize) -> Result<()> {
+        self.restart_nodes(&[index]).await
+    }
+
+    /// Starts all of `indexes` before it waits for any, as a cluster without a running node needs.
+    pub async fn restart_nodes(&mut self, indexes: &[usize]) -> Result<()> {
+        let children = indexes.iter().map(|&index| self.spawn_node(index));
+        for (&index, mut child) in std::iter::zip(indexes, children.collect::<Result<Vec<_>>>()?) {
+            let connect = || async { self.connect_to_nodes([index]).await.ok() };
+            let log_path = self.manifest.nodes[index].data_dir.with_extension("log");
+            wait_for_startup(&mut child, connect).await.with_context(|| {
+                format!("node {index} did not restart; its log is {}", log_path.display())
+            })?;
+            self.manifest.nodes[index].pid = child.id();
+            self.restarted_nodes[index] = Some(child);
+        }
+        Ok(())
+    }
+
+    fn spawn_node(&self, index: usize) -> Result<Child> {
         let ManifestNode { pid, command, data_dir, .. } = &self.manifest.nodes[index];
         ensure!(pid.is_none(), "node {index} is still running");
-        let log_path = data_dir.with_extension("log");
-        let log = File::options().create(true).append(true).open(&log_path)?;
-        let mut child = Command::new(&command[0])
+        let log = File::options().create(true).append(true).open(data_dir.with_extension("log"))?;
+        Ok(Command::new(&command[0])
             .args(&command[1..])
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
             .kill_on_drop(true)
-            .spawn()?;
-        let outcome =
-            wait_for_startup(&mut child, || async { self.connect_to_nodes([index]).await.ok() })
-                .await;
-        outcome.with_context(|| {
-            format!("node {index} did not restart; its log is {}", log_path.display())
-        })?;
-        self.manifest.nodes[index].pid = child.id();
-        self.restarted_nodes[index] = Some(child);
-        Ok(())
+            .spawn()?)
     }
 
     /// Stops all processes, and waits until they have exited.

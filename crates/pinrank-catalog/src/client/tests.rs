@@ -140,11 +140,11 @@ async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
     for seed in 0..8 {
         let inner: Arc<dyn Backend> = Arc::new(LocalBackend::in_memory());
         let leader = StalledLeader { inner: inner.clone(), stall_time: Instant::now() + ttl };
-        let client = connect_members([Arc::new(leader), inner], seed);
+        let client = connect_members([Arc::new(leader), inner.clone(), inner], seed);
         let _mirror = crate::Mirror::<()>::start(client.clone(), "key").await.unwrap();
         let renewals = client.keep_lease_alive(client.grant_lease(ttl).await.unwrap(), ttl);
         tokio::time::timeout(3 * ttl, renewals).await.ok();
-        assert_eq!(client.shared.pool.get_set().get_preferred_index(), 1, "seed {seed}");
+        assert_ne!(client.shared.pool.get_set().get_preferred_index(), 0, "seed {seed}");
     }
 }
 

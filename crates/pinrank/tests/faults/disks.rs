@@ -67,9 +67,7 @@ async fn corrupted_files_are_never_served_and_are_repaired() -> Result<()> {
         damaged_packs.extend((length > 1 << 20).then_some(path));
     }
     assert_eq!(damaged_packs.len(), 2);
-    for index in 0..3 {
-        cluster.restart_node(index).await?;
-    }
+    cluster.restart_nodes(&[0, 1, 2]).await?;
     // Readers report the damage that they find; scrubbing would take a minute to start.
     wait_until(async || {
         assert!(read_all_rows(photos.scan()).await.unwrap().columns() == expected_rows.columns());
