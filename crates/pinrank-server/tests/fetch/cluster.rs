@@ -152,9 +152,9 @@ impl Cluster {
     /// Returns options whose window is much smaller than the result.
     pub fn create_options(&self) -> ClientOptions {
         ClientOptions {
-            tls: Some(
-                ClientTls::load(Some(&self.directory.path().join(CERTIFICATE_FILE))).unwrap(),
-            ),
+            tls: self.config.uses_tls.then(|| {
+                ClientTls::load(Some(&self.directory.path().join(CERTIFICATE_FILE))).unwrap()
+            }),
             stream: StreamOptions {
                 buffer_bytes: 4 << 20,
                 max_batch_bytes: 256 << 10,
