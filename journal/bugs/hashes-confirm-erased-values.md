@@ -16,4 +16,4 @@ recognized for an hour after it, so it would need a second key file with its own
 **Cost and limits.** Request records have format 4, and packs and patch files format 2. A repeat across a replacement of the secret gets `COMMIT_UNKNOWN`.
 Whoever has both etcd's files and the secret can still confirm a guess.
 
-**Later.** The rejected key was adopted, and the secret keys no new record: [request-ids.md](../request-ids.md).
+**Later.** A key with its own rotation was adopted, and the secret keys no new record: [request-ids.md](../request-ids.md).

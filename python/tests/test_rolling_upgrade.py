@@ -20,7 +20,6 @@ from support.oracle import assert_rows_equal, search_rows
 
 PREVIOUS_DIRECTORY = Path(os.environ.get("PINRANK_PREVIOUS_RELEASE", ""))
 PREVIOUS_BINARY_PATH = PREVIOUS_DIRECTORY / "pinrank"
-BENCH_PATH = BINARY_PATH.with_name("pinrank-bench")
 # Each recorder commits this many versions between two steps of an upgrade.
 STEP_VERSION_COUNT = 20
 
@@ -84,7 +83,7 @@ def record_history(cluster, bench_path, table_name, directory):
         finally:
             process.terminate()
     assert process.returncode == 0
-    result = run_command(cluster, "check-history", path, binary_path=BENCH_PATH)
+    result = run_command(cluster, "check-history", path, binary_path=bench_path)
     assert result.returncode == 0, result.stderr
     assert "of which 0 failed" in result.stderr
 

@@ -35,6 +35,5 @@ pub use pinrank_core::{
     Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api, parse_json_value,
 };
 pub use pinrank_rpc::ClientTls;
-pub use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 pub use statistics::StreamStatistics;
 pub use table::{Partition, PinOptions, Query, Reader, Snapshot, Table};

@@ -5,9 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use itertools::Itertools;
-use pinrank_client::{Error, INCOMPARABLE_WRITE_TEXT};
 
-use super::erasures::FIRST_ERASED_ID;
 use super::model::Mutation;
 use super::operation::{Call, History, Operation, Target};
 use crate::clock::Timestamp;
@@ -44,44 +42,10 @@ fn get_kind(call: &Call) -> &'static str {
 }
 
 impl History {
-    fn get_failure<'a>(&self, operation: &'a Operation) -> Option<&'a Error> {
-        operation.get_failure().filter(|error| {
-            !(error.message.contains(INCOMPARABLE_WRITE_TEXT)
-                && self.repeats_across_erasure(operation))
-        })
-    }
-
-    /// Returns whether an erasure can have deleted the value key between the first attempt of a
-    /// write and its `repeat`, which is then documented to be incomparable.
-    fn repeats_across_erasure(&self, repeat: &Operation) -> bool {
-        let get_request_id = |operation: &Operation| match operation.call {
-            Call::Write { request_id, .. } => Some(request_id),
-            _ => None,
-        };
-        let Some(request_id) = get_request_id(repeat) else { return false };
-        let attempts =
-            self.operations.iter().filter(|other| get_request_id(other) == Some(request_id));
-        let first_time =
-            attempts.map(|attempt| attempt.start_time).fold(repeat.start_time, Ord::min);
-        let had_finished = |erased_id: i64| {
-            self.operations.iter().any(|report| {
-                matches!(report.call, Call::DescribeErasure { id, is_finished: true } if id == erased_id)
-                    && report.end_time < first_time
-            })
-        };
-        self.operations.iter().any(|erasure| {
-            let Call::Write { mutation: Mutation::TakeDown(ids), .. } = &erasure.call else {
-                return false;
-            };
-            erasure.start_time < repeat.end_time
-                && ids.iter().any(|&id| id >= FIRST_ERASED_ID && !had_finished(id))
-        })
-    }
-
     /// Describes each request that failed, apart from the documented refusals of leases and versions.
     pub fn list_failures(&self) -> Vec<String> {
         let describe_failure = |operation: &Operation| {
-            Some(format!("{}: {}", get_kind(&operation.call), self.get_failure(operation)?))
+            Some(format!("{}: {}", get_kind(&operation.call), operation.get_failure()?))
         };
         self.operations.iter().filter_map(describe_failure).collect()
     }
@@ -98,8 +62,7 @@ impl History {
         for operation in
             self.operations.iter().sorted_by_key(|operation| operation.start_time).rev()
         {
-            let (kind, has_failed) =
-                (get_kind(&operation.call), self.get_failure(operation).is_some());
+            let (kind, has_failed) = (get_kind(&operation.call), operation.get_failure().is_some());
             if operation.is_cancelled() {
                 continue;
             }

@@ -13,12 +13,9 @@ use super::readers::record_read;
 use super::recorder::{RETRY_DELAY, RecorderContext};
 use super::writers::send_mutation;
 
-/// Only the eraser takes down the IDs from this one on.
-pub(super) const FIRST_ERASED_ID: i64 = 2 * ID_COUNT + 1;
-
 /// Each row has an ID that no other client writes. An erasure may stay blocked by a fault.
 pub(super) async fn run_eraser(context: Arc<RecorderContext>, mut random: StdRng) {
-    let (context, mut id) = (&*context, FIRST_ERASED_ID - 1);
+    let (context, mut id) = (&*context, 2 * ID_COUNT);
     while context.wait_for_next_request(&mut random, 2000).await {
         id += 1;
         let request_id = context.next_request_id.fetch_add(2, Ordering::Relaxed);

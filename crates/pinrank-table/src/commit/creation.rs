@@ -13,7 +13,7 @@ use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
 use super::idempotency::fence::{Fence, convert_unfenced_error};
 use super::idempotency::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
-use super::idempotency::write_identity::WriteIdentity;
+use super::idempotency::write_identity::IdentityScheme;
 use super::placement::SegmentPlacement;
 use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
@@ -106,7 +106,8 @@ impl TableWriter {
             row_count: snapshot.summary.row_count,
             ..Acknowledgment::default()
         };
-        let identity = WriteIdentity::new(request_id, fingerprint, true, Some(&value_key));
+        let scheme = IdentityScheme::prepare(self, request_id, true, false).await;
+        let identity = scheme.create_identity(self, fingerprint);
         let puts = [&RequestKey::new(table_id, request_id), call_key]
             .map(|key| key.put_record(&acknowledgment, identity, tables.clock().now_ms()));
         let compares = Vec::from_iter(fence.list_compares().chain([call_key.compare_absent()]));
@@ -164,7 +165,7 @@ impl CreationRecords<'_> {
     ) -> Result<Acknowledgment> {
         let identity = record.get_identity();
         let (acknowledgment, tables) =
-            (record.acknowledge_repeat(self.writer, self.name, fingerprint).await?, self.tables);
+            (record.acknowledge_repeat(self.writer, fingerprint).await?, self.tables);
         let now_ms = tables.clock().now_ms();
         let put = self.call_key.put_record(&acknowledgment, identity, now_ms);
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);

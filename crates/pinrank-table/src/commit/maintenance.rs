@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableWriter;
+use super::idempotency::fingerprint_keys::KEY_REFRESH_INTERVAL;
 use super::idempotency::request_log::delete_expired_records;
 use crate::compaction::Policy;
 
@@ -39,6 +40,7 @@ impl TableWriter {
         let fences = self.previous_release.load_listing(tables.catalog());
         tokio::join!(
             async { log_failure("listing fences", None, fences.await) },
+            self.refresh_fingerprint_keys(),
             self.supervise_tables(),
             self.run_erasures(),
             self.repeat_cluster_task("expiring erasures", ERASURE_EXPIRY_INTERVAL, || tables
@@ -51,6 +53,16 @@ impl TableWriter {
                 delete_expired_records(tables.catalog(), tables.clock().read_time_ms().await?).await
             }),
         );
+    }
+
+    /// Keeps the current key loaded, so that no takedown waits for it.
+    async fn refresh_fingerprint_keys(&self) {
+        loop {
+            let rotates_keys = self.is_table_coordinator(CLUSTER_TASKS_ID);
+            let refresh = self.fingerprint_keys.refresh_key(&self.context.tables, rotates_keys);
+            log_failure("refreshing the fingerprint keys", None, refresh.await);
+            sleep(KEY_REFRESH_INTERVAL).await;
+        }
     }
 
     async fn repeat_cluster_task<T, F: Future<Output = Result<T>>>(

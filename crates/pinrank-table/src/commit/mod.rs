@@ -32,6 +32,7 @@ mod write_lock;
 mod writer;
 
 pub(crate) use change::part::WriteFiles;
+pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;
 pub(crate) use idempotency::request_log::mark_outcome_unknown;
 pub use preload::{PatchedTable, Preloader, Readiness};
 pub(crate) use request::Mutation;

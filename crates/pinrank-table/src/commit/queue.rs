@@ -309,7 +309,7 @@ impl TableQueue {
         {
             (acknowledgment.version, acknowledgment.sequence) = (version, sequence);
             let (change, key) = (&submission.change, submission.change.request.get_key());
-            let (identity, map_order) = change.create_identities(draft.current()).await;
+            let (identity, map_order) = change.create_identities();
             let record =
                 RequestRecord::new(acknowledgment, identity, map_order, tables.clock().now_ms());
             transaction.compares.push(key.compare_absent());

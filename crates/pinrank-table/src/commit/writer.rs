@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::change::Change;
 use super::change::id_lookup::RecentSegments;
 use super::forwarded_rows::ForwardedRows;
+use super::idempotency::fingerprint_keys::FingerprintKeys;
 use super::idempotency::previous_release::PreviousRelease;
 use super::idempotency::request_log::{RequestId, RequestKey};
 use super::placement::PendingSegments;
@@ -39,7 +40,7 @@ pub struct WriterContext {
     pub membership: Membership,
     /// Forwards writes to that coordinator.
     pub rpc_client: RpcClient,
-    /// Keys the hashes of writes that release 0.2.0 has stored.
+    /// Keys the hashes of writes for release 0.2.0.
     pub secret: Secret,
     /// Finds and reads the rows that writes affect.
     pub row_source: Arc<dyn RowSource>,
@@ -64,6 +65,7 @@ pub struct TableWriter {
 /// What the clones of a [`TableWriter`] share.
 pub struct WriterState {
     pub(crate) context: WriterContext,
+    pub(super) fingerprint_keys: FingerprintKeys,
     pub(super) previous_release: PreviousRelease,
     pub(super) forwarded_rows: ForwardedRows,
     pub(super) queues: CommitQueues,
@@ -91,6 +93,7 @@ impl TableWriter {
     /// Creates a writer, without I/O. Its rows may reference no object.
     pub fn new(context: WriterContext) -> Self {
         let state = Arc::new(WriterState {
+            fingerprint_keys: FingerprintKeys::default(),
             previous_release: PreviousRelease::new(context.secret.clone()),
             forwarded_rows: ForwardedRows::new(context.max_forwarded_row_count),
             context,

@@ -11,6 +11,7 @@ use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments, read_pack_lists};
 use super::view::TableView;
+use crate::commit::list_fingerprint_key_files;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::TableLog;
 use crate::{Segment, SegmentRef, Tables};
@@ -77,6 +78,7 @@ impl LiveFileCache {
             all_files.may_omit_segments |= listing.may_omit_segments;
         }
         all_files.file_lists.push(tables.list_dropped_blocklist_files().await?.into());
+        all_files.file_lists.push(list_fingerprint_key_files(tables).await?.into());
         Ok(all_files)
     }
 }

@@ -131,10 +131,6 @@ impl PatchFiles {
         self.keys.read_key(&self.storage, file).await
     }
 
-    pub(crate) async fn find_cached_key(&self, file_id: FileId) -> Option<ValueKey> {
-        self.keys.0.find_value(file_id).await
-    }
-
     /// Returns the decoded `values`, and caches their file.
     pub(crate) async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
         match values {

@@ -7,8 +7,9 @@ use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::Int64Type;
 use futures::stream;
 use pinrank_catalog::{encode_value, encode_versioned_value};
-use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus, generate_request_id};
+use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
 use pinrank_core::{ErrorCode, Result};
+use pinrank_rpc::Secret;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Node, TABLE, create_command, create_rows, select_ids};
@@ -162,7 +163,7 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
     let (chunk, chunk_id) = (Write::Upsert(create_rows([5], 0)), Some("pinrank-import/chunk"));
     let acknowledgment = node.try_commit(&chunk, chunk_id).await.unwrap();
     for secret in ["a", "b", "c", "d"] {
-        cluster.secret = pinrank_rpc::Secret::from_text(&secret.repeat(64)).unwrap();
+        cluster.secret = Secret::from_text(&secret.repeat(64)).unwrap();
         let node = cluster.add_node(0).await;
         let outcome = node.try_commit(&Write::Restore(2), Some("a/b")).await;
         assert_eq!(outcome.unwrap_err().code, refusal.code);
@@ -178,7 +179,7 @@ async fn send_across_secrets(first: Write, second: Write) -> [Result<Acknowledgm
     node.tables.get_head(TABLE).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     let first_outcome = node.try_commit(&first, Some("a")).await;
-    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    cluster.secret = Secret::from_text(&"a".repeat(64)).unwrap();
     [first_outcome, cluster.add_node(0).await.try_commit(&second, Some("a")).await]
 }
 
@@ -199,40 +200,47 @@ async fn another_write_is_refused_after_the_secret_is_replaced() {
     }
 }
 
-/// Whatever a node with the cluster's secret can recognize, so can the holder of etcd's files.
 #[tokio::test(start_paused = true)]
-async fn no_guess_of_an_erased_write_is_confirmed() {
-    let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+async fn a_repeat_outlasts_an_erasure_but_its_key_is_deleted_within_two_hours() {
+    let (mut cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let (node, _router) = cluster.add_coordinator(0).await;
     let create_writes = |label| {
         let update = Write::SetLabel(select_ids([1]), label);
         [Write::Upsert(create_rows([1], label)), update, Write::Delete(Selector::Label(label + 5))]
     };
-    for (index, write) in create_writes(1).iter().enumerate() {
-        let first = node.try_commit(write, Some(&index.to_string())).await;
-        assert_eq!(node.try_commit(write, Some(&index.to_string())).await, Ok(first.unwrap()));
-    }
-    let (upsert, generated_id) = (Write::Upsert(create_rows([2], 1)), generate_request_id());
-    let requests = [(upsert, &*generated_id), (Write::Delete(select_ids([0])), "only IDs")];
     let mut outcomes = Vec::new();
-    for (write, request_id) in &requests {
-        outcomes.push(node.try_commit(write, Some(request_id)).await.unwrap());
+    for (index, write) in create_writes(1).iter().enumerate() {
+        outcomes.push(node.try_commit(write, Some(&index.to_string())).await.unwrap());
     }
+    let prefix = format!("requests/{}/", cluster.get_head().await.id.table_id);
+    let records = cluster.catalog.list(&prefix).await.unwrap().entries;
     node.writer.start_erasure(create_erasure(1, "erasure"), None).await.unwrap();
-    timeout(Duration::from_secs(120), node.writer.run_maintenance()).await.unwrap_err();
+    let run_minutes =
+        |count: u64| timeout(Duration::from_secs(60 * count), node.writer.run_maintenance());
+    run_minutes(59).await.unwrap_err();
 
+    let secret =
+        std::mem::replace(&mut cluster.secret, Secret::from_text(&"a".repeat(64)).unwrap());
     let new_node = cluster.add_node(0).await;
-    for label in [1, 2] {
-        for (index, guess) in create_writes(label).iter().enumerate() {
-            let outcome = new_node.try_commit(guess, Some(&index.to_string())).await;
-            assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown, "{guess:?}");
-        }
+    for (index, (write, other)) in create_writes(1).iter().zip(create_writes(2)).enumerate() {
+        let request_id = Some(["0", "1", "2"][index]);
+        assert_eq!(new_node.try_commit(write, request_id).await.as_ref(), Ok(&outcomes[index]));
+        let refusal = new_node.try_commit(&other, request_id).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::AlreadyExists);
     }
-    let other_kind = new_node.try_commit(&Write::TakeDown(vec![2]), Some("0")).await;
-    assert_eq!(other_kind.unwrap_err().code, ErrorCode::AlreadyExists);
-    for ((write, request_id), expected) in requests.iter().zip(outcomes) {
-        assert_eq!(new_node.try_commit(write, Some(request_id)).await, Ok(expected));
+
+    // Whoever has etcd's files and the secret can give a node the expired records.
+    run_minutes(60).await.unwrap_err();
+    for record in records {
+        cluster.catalog.put(&record.key, record.value).await.unwrap();
     }
+    cluster.secret = secret;
+    let new_node = cluster.add_node(0).await;
+    for (index, guess) in create_writes(1).iter().enumerate() {
+        let outcome = new_node.try_commit(guess, Some(&index.to_string())).await;
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown, "{guess:?}");
+    }
+    cluster.collect_old_versions().await;
 }
 
 #[tokio::test(start_paused = true)]

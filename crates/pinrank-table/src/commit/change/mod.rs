@@ -19,7 +19,6 @@ use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
 
 use self::barred::BarredIds;
 use self::base_version::{BaseVersion, RowSet, add_missing_columns};
@@ -30,7 +29,7 @@ use self::proposal::Proposal;
 use self::restoration::Restoration;
 use self::value_key::WriteKey;
 use crate::commit::idempotency::fence::Fence;
-use crate::commit::idempotency::write_identity::{WriteIdentity, needs_value_key};
+use crate::commit::idempotency::write_identity::{IdentityScheme, WriteIdentity};
 use crate::commit::placement::SegmentPlacement;
 use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
@@ -43,9 +42,6 @@ use crate::{
     BlocklistChange, BlocklistEdit, BlocklistEntry, LogEntry, Pin, Snapshot, SnapshotSelector,
 };
 
-/// A delete must commit without a worker, so it waits only this long for the value key.
-const DELETE_KEY_TIMEOUT: Duration = Duration::from_millis(100);
-
 /// A write that has been prepared on a committed snapshot. After a successful [`Self::rebase`], its
 /// proposal has exactly the effect of executing it on that snapshot, whatever it has seen before.
 pub(super) struct Change {
@@ -54,6 +50,7 @@ pub(super) struct Change {
     /// The schema that everything below was derived from.
     schema: Arc<TableSchema>,
     map_order: Option<Fingerprint>,
+    identity_scheme: IdentityScheme,
     files: WriteFiles,
     parts: Vec<Part>,
     placement: SegmentPlacement,
@@ -65,7 +62,7 @@ pub(super) struct Change {
     edit: TableEdit,
     /// What the commit compares, unless no state refuses the write.
     pub fence: Option<Fence>,
-    /// Set if the write has inline values, replaces the key, or needs it for its request record.
+    /// Set if the write has inline values, or replaces the key.
     key: Option<WriteKey>,
     large_value_permit: Option<OwnedSemaphorePermit>,
 }
@@ -122,14 +119,6 @@ impl Change {
         };
         let key = match *request.mutation {
             Mutation::ReplaceValueKey => Some(WriteKey::generate(&files).await?),
-            Mutation::Delete { .. }
-                if needs_value_key(request)
-                    && let Some(file) = snapshot.value_key =>
-            {
-                // This only fills the cache.
-                timeout(DELETE_KEY_TIMEOUT, context.tables.patch_files().read_key(file)).await.ok();
-                None
-            }
             _ => None,
         };
         let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
@@ -140,6 +129,10 @@ impl Change {
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
             _ => {}
         }
+        let (has_values, may_be_takedown) =
+            (request.mutation.has_values(), request.mutation.may_be_takedown());
+        let identity_scheme =
+            IdentityScheme::prepare(writer, &request.request_id, has_values, may_be_takedown).await;
         let placement =
             SegmentPlacement::new(writer.pending_segments.get_or_create(request.table_id));
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
@@ -157,6 +150,7 @@ impl Change {
             has_compared_values: false,
             edit,
             fence: None,
+            identity_scheme,
             key,
             large_value_permit,
         };
@@ -287,8 +281,7 @@ impl Change {
         }
         if let Some(key) = &self.key {
             let has_rows = proposal.acknowledgment.row_count > 0 && self.equal_rows.is_none();
-            let is_required = matches!(mutation, Mutation::ReplaceValueKey) || self.waits_for_key();
-            key.propose(has_rows || is_required, &mut proposal);
+            key.propose(has_rows || matches!(mutation, Mutation::ReplaceValueKey), &mut proposal);
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
         let mut change_blocklist = |ids: &[i64], new_entry| {
@@ -417,32 +410,15 @@ impl Change {
     fn has_usable_key(&self, snapshot: &Snapshot) -> bool {
         match &self.key {
             Some(key) => key.is_usable(snapshot),
-            None => !self.waits_for_key() && !self.parts.iter().any(Part::has_inline_values),
+            None => !self.parts.iter().any(Part::has_inline_values),
         }
     }
 
-    /// The record of a delete uses the key only if that is cached.
-    fn waits_for_key(&self) -> bool {
-        needs_value_key(&self.request) && !matches!(*self.request.mutation, Mutation::Delete { .. })
-    }
-
     /// Returns what the request record keeps of the write, and of the order of its maps.
-    pub async fn create_identities(
-        &self,
-        snapshot: &Snapshot,
-    ) -> (WriteIdentity, Option<WriteIdentity>) {
-        let WriteRequest { request_id, mutation, fingerprint, .. } = &*self.request;
-        let key = match (&self.key, snapshot.value_key) {
-            (Some(key), _) => Some(key.key.clone()),
-            (None, Some(file)) if needs_value_key(&self.request) => {
-                self.writer.context.tables.patch_files().find_cached_key(file.id).await
-            }
-            _ => None,
-        };
-        let create_identity = |fingerprint| {
-            WriteIdentity::new(request_id, fingerprint, mutation.has_values(), key.as_ref())
-        };
-        (create_identity(*fingerprint), self.map_order.map(create_identity))
+    pub fn create_identities(&self) -> (WriteIdentity, Option<WriteIdentity>) {
+        let create_identity =
+            |fingerprint| self.identity_scheme.create_identity(&self.writer, fingerprint);
+        (create_identity(self.request.fingerprint), self.map_order.map(create_identity))
     }
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.

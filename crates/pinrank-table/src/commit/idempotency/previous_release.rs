@@ -47,8 +47,15 @@ impl PreviousRelease {
         recorded: KeyedFingerprint,
         fingerprint: Fingerprint,
     ) -> Option<bool> {
-        (recorded.key_id == self.compute_digest(&[]))
-            .then(|| recorded.digest == self.sign_fingerprint(fingerprint))
+        let expected = self.create_keyed_fingerprint(fingerprint);
+        (recorded.key_id == expected.key_id).then_some(recorded == expected)
+    }
+
+    pub fn create_keyed_fingerprint(&self, fingerprint: Fingerprint) -> KeyedFingerprint {
+        KeyedFingerprint {
+            key_id: self.compute_digest(&[]),
+            digest: self.sign_fingerprint(fingerprint),
+        }
     }
 
     /// Returns the keys under which a node of 0.2.0 fences a write, if such a node may be running.
@@ -101,7 +108,7 @@ impl PreviousRelease {
     }
 }
 
-fn is_finalized(catalog: &Catalog) -> bool {
+pub(super) fn is_finalized(catalog: &Catalog) -> bool {
     catalog.get_format_level() >= FormatLevel::RELEASE_0_3
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::fence::Refusal;
 use super::previous_release::KeyedFingerprint;
 use super::replaced_schemas::read_covering_schema;
-use super::write_identity::{TableDigest, WriteIdentity};
+use super::write_identity::{KeyDigest, WriteIdentity};
 use crate::Tables;
 use crate::commit::TableWriter;
 use crate::commit::request::WriteRequest;
@@ -32,7 +32,7 @@ const KEY_PREFIX: &str = "requests/";
 pub(super) const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
-const RETENTION_MS: u64 = 65 * 60 * 1000;
+pub(super) const RETENTION_MS: u64 = 65 * 60 * 1000;
 /// A younger record lasts for an hour without a renewal.
 const MIN_RENEWAL_AGE_MS: u64 = 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
@@ -149,8 +149,7 @@ impl RequestRecord {
         if self.identity.has_values() && !request.mutation.has_values() {
             return Err(self.create_reuse_error());
         }
-        let (recorded_order, table_name) = (self.map_order.take(), &request.table_name);
-        if let Some(recorded_order) = recorded_order {
+        if let Some(recorded_order) = self.map_order.take() {
             let schema = read_covering_schema(
                 &writer.context.tables,
                 request.get_table(),
@@ -158,13 +157,12 @@ impl RequestRecord {
             );
             let schema = Box::pin(schema).await.map_err(mark_outcome_unknown)?;
             if let Some(order) = hash_map_order(request, &schema)
-                && recorded_order.compare_fingerprint(writer, table_name, order).await?
-                    == Some(false)
+                && recorded_order.compare_fingerprint(writer, order).await? == Some(false)
             {
                 return Err(self.create_reuse_error());
             }
         }
-        self.acknowledge_repeat(writer, table_name, request.fingerprint).await
+        self.acknowledge_repeat(writer, request.fingerprint).await
     }
 
     fn create_reuse_error(&self) -> Error {
@@ -180,14 +178,13 @@ impl RequestRecord {
     pub async fn acknowledge_repeat(
         self,
         writer: &TableWriter,
-        table_name: &str,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let is_repeat = self.identity.compare_fingerprint(writer, table_name, fingerprint).await?;
+        let is_repeat = self.identity.compare_fingerprint(writer, fingerprint).await?;
         let is_repeat = is_repeat.ok_or_else(|| {
             Error::commit_unknown(format!(
                 "a write with this request_id was acknowledged at version {}, and \
-                 {INCOMPARABLE_WRITE_TEXT}, or an erasure has deleted its key; if this is its \
+                 {INCOMPARABLE_WRITE_TEXT}, or has no key; if this is its \
                  repeat, it is committed, and otherwise it was not applied and needs a new request_id",
                 self.get_version()
             ))
@@ -222,7 +219,7 @@ pub(in crate::commit) enum Annotation {
     Release,
     /// Only earlier releases write this variant and the next.
     InputRefusals(Vec<InputRefusal>),
-    SignedRefusal(Refusal, TableDigest),
+    SignedRefusal(Refusal, KeyDigest),
 }
 
 impl Annotation {

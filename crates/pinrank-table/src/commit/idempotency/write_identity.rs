@@ -1,18 +1,23 @@
 //! What a request record keeps of its write, to tell a repeat from another write.
 //!
-//! etcd's own files keep a record after an erasure, so a fingerprint of values is stored only under
-//! the table's value key, which the erasure deletes. See journal/request-ids.md.
+//! See journal/request-ids.md.
+
+use std::time::Duration;
 
 use pinrank_core::{FileId, Result};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use super::previous_release::KeyedFingerprint;
+use super::fingerprint_keys::find_key;
+use super::previous_release::{KeyedFingerprint, is_finalized};
 use super::request_log::{RequestId, mark_outcome_unknown};
 use crate::commit::TableWriter;
-use crate::commit::request::WriteRequest;
 use crate::fingerprint::Fingerprint;
 use crate::patch::ValueKey;
-use crate::{SnapshotSelector, Tables};
+
+/// A takedown must commit without a worker, so it waits only this long for a key.
+const TAKEDOWN_KEY_TIMEOUT: Duration = Duration::from_millis(100);
+const KEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It is stored in postcard, so the order of the variants cannot change.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -28,34 +33,69 @@ pub(in crate::commit) enum WriteIdentity {
     /// The fingerprint of a write without values, or one that a random request ID salts.
     Plain(u64),
     /// Release 0.2.0 stored every write like this, with the second field. Without that field it is a
-    /// write of values, which has a digest unless the value key was unavailable.
-    Signed(Option<TableDigest>, KeyedFingerprint),
+    /// write of values, which has a digest unless no key was available.
+    Signed(Option<KeyDigest>, KeyedFingerprint),
 }
 
-/// Returns whether the record of `request` can identify it only with the table's value key.
-pub(in crate::commit) fn needs_value_key(request: &WriteRequest) -> bool {
-    let request_id = &request.request_id;
-    request.mutation.has_values() && !request_id.is_generated() && !request_id.is_from_import()
+/// How the record of one write stores its fingerprint.
+pub(in crate::commit) enum IdentityScheme {
+    Unique,
+    Plain,
+    /// With the cluster's secret, as nodes of release 0.2.0 need it.
+    Secret,
+    Key(Option<ValueKey>),
 }
 
-impl WriteIdentity {
-    /// `has_values` is whether `fingerprint` covers values of rows.
-    pub fn new(
+impl IdentityScheme {
+    /// `has_values` is whether the fingerprint covers values of rows.
+    pub async fn prepare(
+        writer: &TableWriter,
         request_id: &RequestId,
-        fingerprint: Fingerprint,
         has_values: bool,
-        value_key: Option<&ValueKey>,
+        may_be_takedown: bool,
     ) -> Self {
+        let tables = &writer.context.tables;
         if request_id.is_generated() {
             return Self::Unique;
         }
         if !has_values || request_id.is_from_import() {
-            return Self::Plain(fingerprint.0);
+            return Self::Plain;
         }
-        let digest = value_key.map(|key| TableDigest::new(key, fingerprint));
-        Self::Signed(digest, KeyedFingerprint::default())
+        if !is_finalized(tables.catalog()) {
+            return Self::Secret;
+        }
+        if let Some(key) = writer.fingerprint_keys.find_current_key(tables) {
+            return Self::Key(Some(key));
+        }
+        // The load continues after the timeout.
+        let writer = writer.clone();
+        let load = tokio::spawn(async move {
+            writer.fingerprint_keys.load_current_key(&writer.context.tables).await
+        });
+        let limit = if may_be_takedown { TAKEDOWN_KEY_TIMEOUT } else { KEY_TIMEOUT };
+        Self::Key(timeout(limit, load).await.ok().and_then(|outcome| outcome.ok()?.ok()))
     }
 
+    pub fn create_identity(&self, writer: &TableWriter, fingerprint: Fingerprint) -> WriteIdentity {
+        match self {
+            Self::Unique => WriteIdentity::Unique,
+            Self::Plain => WriteIdentity::Plain(fingerprint.0),
+            Self::Secret => WriteIdentity::Signed(
+                None,
+                writer.previous_release.create_keyed_fingerprint(fingerprint),
+            ),
+            Self::Key(prepared_key) => {
+                // The prepared key of a long write may be deleted too soon.
+                let current_key = writer.fingerprint_keys.find_current_key(&writer.context.tables);
+                let key = current_key.as_ref().or(prepared_key.as_ref());
+                let digest = key.map(|key| KeyDigest::new(key, fingerprint));
+                WriteIdentity::Signed(digest, KeyedFingerprint::default())
+            }
+        }
+    }
+}
+
+impl WriteIdentity {
     /// Returns whether this certainly belongs to a write of values.
     pub fn has_values(self) -> bool {
         matches!(self, Self::Signed(_, recorded) if recorded == KeyedFingerprint::default())
@@ -65,7 +105,6 @@ impl WriteIdentity {
     pub async fn compare_fingerprint(
         self,
         writer: &TableWriter,
-        table_name: &str,
         fingerprint: Fingerprint,
     ) -> Result<Option<bool>> {
         match self {
@@ -74,10 +113,12 @@ impl WriteIdentity {
             Self::Plain(recorded) => Ok(Some(recorded == fingerprint.0)),
             Self::Signed(digest, recorded) => {
                 match (writer.previous_release.compare_fingerprint(recorded, fingerprint), digest) {
-                    (None, Some(digest)) => digest
-                        .compare_fingerprint(&writer.context.tables, table_name, fingerprint)
-                        .await
-                        .map_err(mark_outcome_unknown),
+                    (None, Some(digest)) => {
+                        let key =
+                            Box::pin(find_key(&writer.context.tables, digest.key_file_id)).await;
+                        let key = key.map_err(mark_outcome_unknown)?;
+                        Ok(key.map(|key| KeyDigest::new(&key, fingerprint) == digest))
+                    }
                     (is_repeat, _) => Ok(is_repeat),
                 }
             }
@@ -85,40 +126,15 @@ impl WriteIdentity {
     }
 }
 
-/// A fingerprint under a table's value key.
+/// A fingerprint under one of the fingerprint keys or, from release 0.2.0, a table's value key.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::commit) struct TableDigest {
+pub(in crate::commit) struct KeyDigest {
     key_file_id: FileId,
     digest: u64,
 }
 
-impl TableDigest {
+impl KeyDigest {
     fn new(key: &ValueKey, fingerprint: Fingerprint) -> Self {
         Self { key_file_id: key.file.id, digest: key.sign_hash(fingerprint.0) }
-    }
-
-    /// Returns whether this is the digest of `fingerprint`, or `None` if its key is replaced or lost.
-    async fn compare_fingerprint(
-        self,
-        tables: &Tables,
-        table_name: &str,
-        fingerprint: Fingerprint,
-    ) -> Result<Option<bool>> {
-        let read_key = async {
-            if let Some(key) = tables.patch_files().find_cached_key(self.key_file_id).await {
-                return Ok(Some(key));
-            }
-            let pin =
-                tables.pin_selected_table(table_name.into(), SnapshotSelector::Latest).await?;
-            match pin.snapshot().value_key.filter(|file| file.id == self.key_file_id) {
-                Some(file) => tables.patch_files().read_key(file).await.map(Some),
-                None => Ok(None),
-            }
-        };
-        match Box::pin(read_key).await {
-            Ok(key) => Ok(key.map(|key| Self::new(&key, fingerprint) == self)),
-            Err(error) if !error.is_retryable() => Ok(None),
-            Err(error) => Err(error),
-        }
     }
 }

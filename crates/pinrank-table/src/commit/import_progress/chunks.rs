@@ -9,8 +9,8 @@ use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, Operation, RangeQuery, Transaction, encode_record,
 };
 use pinrank_core::api::{
-    Acknowledgment, CommittedChunks, DiscardImportChunks, ImportChunk, ImportChunkList, WriteChunk,
-    WriteRows,
+    Acknowledgment, CommittedChunks, DiscardImportChunks, GENERATED_REQUEST_ID_PREFIX, ImportChunk,
+    ImportChunkList, WriteChunk, WriteRows,
 };
 use pinrank_core::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,8 @@ impl TableWriter {
         let record = ChunkRecord { keys: ImportKeys(table_id), chunk: &chunk };
         record.merge_full_pages(self.context.tables.catalog()).await?;
         // Writes with one request ID never share a transaction, which must not put a key twice.
-        let request_id = Some(format!("pinrank-chunk/{}/{}", chunk.run.run_id, chunk.index));
+        let request_id =
+            Some(format!("{GENERATED_REQUEST_ID_PREFIX}{}/{}", chunk.run.run_id, chunk.index));
         let write = WriteRows { table, request_id, base_version: None, table_id: Some(table_id) };
         self.commit_batches(InputKind::Upsert(Some(chunk)), write, batches).await
     }
