@@ -50,6 +50,9 @@ expected failure.
 The loader also refuses `batch_size`, `drop_last` and `in_order`. With several workers, a batch holds every n-th partition, so the
 items were not in rank order, and the other two drop or reorder them.
 
+An independent model then lost items in two more ways: a second iterator took the `persistent_workers` of the first, and a `collate_fn` raised
+`StopIteration`. Instead of refusing options one by one, each item carries its index, and the loader checks the sequence and its end.
+
 ## The lease
 
 The dataset holds the `Snapshot`, whose native task renews the lease, and unpickling one attaches to the

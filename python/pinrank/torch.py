@@ -13,7 +13,7 @@ from .snapshot import Partition, Snapshot
 __all__ = ["PartitionLoader"]
 
 # The options of `DataLoader` that would regroup, reorder or drop items.
-_REFUSED_OPTIONS = frozenset({"batch_size", "drop_last", "in_order"})
+_REFUSED_OPTIONS = frozenset({"batch_size", "collate_fn", "drop_last", "in_order"})
 
 
 class PartitionLoader:
@@ -38,7 +38,8 @@ class PartitionLoader:
         if refused_names := _REFUSED_OPTIONS.intersection(options):
             raise InvalidArgumentError(
                 f"PartitionLoader has no option {min(refused_names)!r}: it yields each partition "
-                "as one item, in order. Choose the size of the items with the plan's `partitions`"
+                "as one item, in order. The plan's `partitions` sets the size of the items, and "
+                "`transform` converts them"
             )
         self._dataset = _PartitionDataset(snapshot, list(partitions), transform)
         self._loader = DataLoader(self._dataset, batch_size=None, **options)
@@ -48,12 +49,24 @@ class PartitionLoader:
 
     def __iter__(self) -> Iterator[Any]:
         self._dataset.snapshot._attach_lease()
-        # After a dead worker or an interrupt, PyTorch's iterator skips the lost items and ends.
-        return guard_iteration(iter(self._loader))
+        return guard_iteration(self._check_items(iter(self._loader)))
+
+    def _check_items(self, pairs: Iterator[Any]) -> Iterator[Any]:
+        """PyTorch can skip items and end normally, as when two iterators share their workers."""
+        for expected_index in range(len(self)):
+            index, item = next(pairs, (None, None))
+            if index != expected_index:
+                raise InvalidArgumentError(
+                    f"the DataLoader skipped partition {expected_index}; with persistent_workers, "
+                    "only the newest iterator may be used"
+                )
+            yield item
+        # This ends the workers.
+        next(pairs, None)
 
 
 class _PartitionDataset(IterableDataset[Any]):
-    """Assigns the partitions in the rotation in which a `DataLoader` takes its workers' items."""
+    """Yields each item with its index, in the rotation in which a `DataLoader` takes them."""
 
     def __init__(
         self,
@@ -66,6 +79,6 @@ class _PartitionDataset(IterableDataset[Any]):
     def __iter__(self) -> Iterator[Any]:
         worker = get_worker_info()
         start, step = (worker.id, worker.num_workers) if worker else (0, 1)
-        for partition in self.partitions[start::step]:
-            rows = partition.read(self.snapshot._client).to_arrow()
-            yield self.transform(rows) if self.transform else rows
+        for index in range(start, len(self.partitions), step):
+            rows = self.partitions[index].read(self.snapshot._client).to_arrow()
+            yield index, self.transform(rows) if self.transform else rows

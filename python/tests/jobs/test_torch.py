@@ -71,7 +71,9 @@ def test_a_released_snapshot_is_an_error(table):
         list(loader)
 
 
-@pytest.mark.parametrize("options", [{"batch_size": 2}, {"drop_last": True}, {"in_order": False}])
+@pytest.mark.parametrize(
+    "options", [{"batch_size": 2}, {"collate_fn": len}, {"drop_last": True}, {"in_order": False}]
+)
 def test_an_option_that_regroups_items_is_refused(table, options):
     with table.pin() as snapshot, pytest.raises(pinrank.InvalidArgumentError, match=min(options)):
         PartitionLoader(snapshot, snapshot.plan_scan(partitions=4), **options)
@@ -104,26 +106,26 @@ def exit_at_second_partition(rows):
     return rows.num_rows
 
 
-def raise_at_second_partition(rows):
-    if rows["id"][0].as_py() == 25:
-        raise RuntimeError("cannot collate")
-    return rows.num_rows
-
-
-@pytest.mark.parametrize(
-    ("worker_count", "collate_rows"),
-    [(2, exit_at_second_partition), (0, raise_at_second_partition)],
-)
-def test_a_loader_keeps_raising_after_its_own_error(table, worker_count, collate_rows):
+def test_a_loader_keeps_raising_after_a_dead_worker(table):
     with table.pin() as snapshot:
         partitions = snapshot.plan_scan(partitions=4)
-        iterator = iter(
-            PartitionLoader(snapshot, partitions, num_workers=worker_count, collate_fn=collate_rows)
-        )
-        with pytest.raises(RuntimeError, match=r"exited unexpectedly|cannot collate"):
+        loader = PartitionLoader(snapshot, partitions, exit_at_second_partition, num_workers=2)
+        iterator = iter(loader)
+        with pytest.raises(RuntimeError, match="exited unexpectedly"):
             list(iterator)
         with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
             [next(iterator) for _ in range(4)]
+
+
+def test_an_iterator_fails_once_another_takes_its_persistent_workers(table):
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_scan(partitions=4)
+        loader = PartitionLoader(snapshot, partitions, len, num_workers=2, persistent_workers=True)
+        iterator = iter(loader)
+        assert next(iterator) == 25
+        assert list(loader) == [25] * 4
+        with pytest.raises(pinrank.InvalidArgumentError, match="skipped partition 1"):
+            list(iterator)
 
 
 def test_a_forked_loader_keeps_the_lease(table):
