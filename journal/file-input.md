@@ -107,3 +107,10 @@ offset. It also let pyarrow take a naive `datetime` in a list of zoned ones for 
 ([details](bugs/grouped-number-in-comma-file.md)). Any rule that refuses one meaning refuses those ordinary files, so the manual assumes RFC 4180 and a decimal point.
 Likewise a Parquet file that names no Spark version is indistinguishable from any other writer's. Dates saved as a spreadsheet's serial numbers are
 integers to a new table; an existing date column refuses them.
+
+## Pairing by several numbers was wrong
+
+The first rule for joins paired names whose numbers were all equal. An independent model showed that it gave
+`emb_rank0_part1.npy` the rows of `meta_part0_rank1.parquet`, and that it refused `emb_0.npy` beside `train-00000-of-00003.parquet`, whose
+second number is constant. So only the one number that varies pairs files. Names with several, such as dates, must be equal from their first
+digit on. A directory with one file of each side pairs them too.

@@ -101,7 +101,10 @@ def test_generated_input_is_joined_rightly_or_refused(importer, seed):
         ([0, 2, 10], ["img_emb/img_emb_{}.npy", "metadata/metadata_{:04}.parquet"]),
         ([1, 2, 3], ["emb-{:05}-of-00003.npy", "train-{:05}-of-00003.parquet"]),
         ([9, 10, 11], ["shard_{}/vectors.npy", "shard_{}/rows.parquet"]),
-        (["01-31", "02-01"], ["emb_2024-{}.npy", "meta/2024.{}.parquet"]),
+        (["01-31", "02-01"], ["emb_2024-{}.npy", "meta/2024-{}.parquet"]),
+        ([0, 1, 2], ["emb_{}.npy", "train-{:05}-of-00003.parquet"]),
+        ([0, 1, 2], ["vit_b32_{}.npy", "part-{:05}-3f2a9c-c000.snappy.parquet"]),
+        (["train", "test"], ["{}/emb.npy", "{}/meta.parquet"]),
     ],
 )
 def test_files_with_equal_stems_or_numbers_are_joined(importer, keys, templates):
@@ -130,13 +133,14 @@ def test_shard_without_rows_needs_no_partner(importer, matrix_keys, file_keys, r
         ([0, 1, 2], ["animals", "food", "sport"]),
         (["30.01.2024", "31.01.2024"], ["2024-01-30", "2024-01-31"]),
         (["train_0", "val_1"], ["train_1", "val_0"]),
+        (["rank0_part1", "rank1_part0"], ["part1_rank0", "part0_rank1"]),
     ],
 )
 def test_files_with_other_names_need_a_manifest(importer, matrix_keys, file_keys):
     row_counts = [2] * len(matrix_keys)
     matrices = write_shards(importer, "emb_{}.npy", matrix_keys, row_counts)
     files = write_shards(importer, "meta_{}.parquet", file_keys, row_counts)
-    importer.assert_refused("with its stem or its numbers; add the missing file")
+    importer.assert_refused("with its stem or its number; add the missing file")
     arguments = write_manifest(importer, zip(matrices, files, strict=True))
     assert_joined(importer, sum(row_counts), *arguments)
 

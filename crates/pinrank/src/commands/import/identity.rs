@@ -56,6 +56,7 @@ impl ImportIdentity {
             let partition = (file.partition.iter())
                 .filter(|column| converter.schema.find_column(&column.key).is_ok())
                 .map(|column| (&column.key, &column.value));
+            let partition = json!(partition.sorted().collect_vec());
             let path = file.path.as_os_str().as_encoded_bytes();
             let source = ImportSource {
                 content_hash: hash_value(json!([
@@ -65,16 +66,14 @@ impl ImportIdentity {
                     vectors.collect_vec()
                 ])),
                 path_hash: hash_value(json!([request_id, path])),
-                options_hash: hash_value(json!([
-                    value_arguments,
-                    partition.sorted().collect_vec()
-                ])),
+                options_hash: hash_value(json!([value_arguments, partition])),
             };
-            (file.path.clone(), source)
+            // A finished import with other partition values had other rows.
+            ((file.path.clone(), source), hash_value(json!([source.content_hash, partition])))
         };
-        let sources: HashMap<_, _> = files.iter().map(create_source).collect();
-        let content_hashes = sources.values().map(|source| source.content_hash).sorted();
-        let import_id = hash_value(json!(content_hashes.collect_vec()));
+        let (sources, row_hashes): (HashMap<_, _>, Vec<_>) =
+            files.iter().map(create_source).unzip();
+        let import_id = hash_value(json!(row_hashes.iter().sorted().collect_vec()));
         Ok(Self { import_id, sources, row_count: profile.count_rows() })
     }
 }

@@ -20,6 +20,22 @@ pub(super) fn list_stems(paths: &[&Path]) -> Vec<PathBuf> {
     paths.iter().map(|path| remove_extensions(&remove_root(path))).collect()
 }
 
+/// Removes the text before the first digit from `stems`, if all have a digit after the same text.
+pub(super) fn remove_common_prefix(stems: Vec<PathBuf>) -> Vec<PathBuf> {
+    let split_stem = |stem: &PathBuf| {
+        let text = stem.to_str()?;
+        let (prefix, rest) =
+            text.split_at(text.find(|character: char| character.is_ascii_digit())?);
+        Some((prefix.to_owned(), PathBuf::from(rest)))
+    };
+    match stems.iter().map(split_stem).collect::<Option<Vec<_>>>() {
+        Some(parts) if parts.iter().map(|(prefix, _)| prefix).all_equal() => {
+            parts.into_iter().map(|(_, rest)| rest).collect()
+        }
+        _ => stems,
+    }
+}
+
 /// Returns the text around the numbers of `stem`, and the numbers.
 pub(super) fn split_numbers(stem: &Path) -> (Vec<String>, Vec<u128>) {
     let (mut texts, mut numbers) = (vec![String::new()], Vec::new());
@@ -37,7 +53,7 @@ pub(super) fn split_numbers(stem: &Path) -> (Vec<String>, Vec<u128>) {
 }
 
 /// Returns the numbers of each of `stems`, if those differ in nothing else.
-pub(super) fn list_numbers(stems: &[PathBuf]) -> Option<Vec<Vec<u128>>> {
+fn list_numbers(stems: &[PathBuf]) -> Option<Vec<Vec<u128>>> {
     let (texts, numbers): (Vec<_>, Vec<_>) = stems.iter().map(|stem| split_numbers(stem)).unzip();
     (texts.iter().all_equal() && numbers.iter().all_unique()).then_some(numbers)
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 
 use super::InputFile;
-use super::numbering::{list_numbers, list_sequence_numbers, list_stems, split_numbers};
+use super::numbering::{list_sequence_numbers, list_stems, remove_common_prefix, split_numbers};
 
 /// An input file whose rows were counted.
 pub struct Shard<'a> {
@@ -35,8 +35,9 @@ impl<'a> Shard<'a> {
 enum Key {
     ManifestLine(u64),
     OnlyFile,
+    Directory(PathBuf),
     Stem(PathBuf),
-    Numbers(Vec<u128>),
+    Number(u128),
 }
 
 /// Returns the indexes of `matrices` in the order in which the rows of `files` get their vectors.
@@ -65,11 +66,29 @@ fn choose_keys(sides: [&[Shard]; 2]) -> [Vec<Key>; 2] {
     if sides.map(<[_]>::len) == [1, 1] {
         return [vec![Key::OnlyFile], vec![Key::OnlyFile]];
     }
-    let stems = sides.map(|side| list_stems(&list_paths(side)));
-    if let [Some(matrices), Some(files)] = stems.each_ref().map(|stems| list_numbers(stems)) {
-        return [matrices, files].map(|side| side.into_iter().map(Key::Numbers).collect());
+    let paths = sides.map(list_paths);
+    let directories = paths.each_ref().map(|paths| list_directories(paths));
+    if directories.iter().all(|side| side.iter().all_unique())
+        && directories[0].iter().sorted().eq(directories[1].iter().sorted())
+    {
+        return directories.map(|side| side.into_iter().map(Key::Directory).collect());
     }
-    stems.map(|side| side.into_iter().map(Key::Stem).collect())
+    // Two numbers may have another order on each side, so only one may differ.
+    if let [Some(matrices), Some(files)] =
+        paths.each_ref().map(|paths| list_sequence_numbers(paths))
+    {
+        return [matrices, files].map(|side| side.into_iter().map(Key::Number).collect());
+    }
+    paths.map(|paths| remove_common_prefix(list_stems(&paths)).into_iter().map(Key::Stem).collect())
+}
+
+fn list_directories(paths: &[&Path]) -> Vec<PathBuf> {
+    let get_directory = |path: &&Path| {
+        let mut path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+        path.pop();
+        path
+    };
+    paths.iter().map(get_directory).collect()
 }
 
 /// Fails unless the matrices and the files that have `key` hold equally many rows.
@@ -108,7 +127,7 @@ fn check_group(key: &Key, group: &[Vec<&Shard>; 2], sides: [&[Shard]; 2]) -> Res
             advise_manifest()
         ),
         (_, [shard], _) | (_, _, [shard]) => bail!(
-            "{} has no {} with its stem or its numbers; {}",
+            "{} has no {} with its stem or its number; {}",
             shard.path.display(),
             if shard.is_matrix { "file of rows" } else { ".npy file" },
             advise_manifest()
