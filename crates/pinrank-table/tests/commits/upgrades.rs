@@ -208,8 +208,8 @@ async fn a_repeat_outlasts_an_erasure_but_its_key_is_deleted_within_two_hours() 
         let update = Write::SetLabel(select_ids([1]), label);
         [Write::Upsert(create_rows([1], label)), update, Write::Delete(Selector::Label(label + 5))]
     };
-    let mut outcomes = Vec::new();
-    for (index, write) in create_writes(1).iter().enumerate() {
+    let (writes, mut outcomes) = (create_writes(1), Vec::new());
+    for (index, write) in writes.iter().enumerate() {
         outcomes.push(node.try_commit(write, Some(&index.to_string())).await.unwrap());
     }
     let prefix = format!("requests/{}/", cluster.get_head().await.id.table_id);
@@ -222,7 +222,7 @@ async fn a_repeat_outlasts_an_erasure_but_its_key_is_deleted_within_two_hours() 
     let secret =
         std::mem::replace(&mut cluster.secret, Secret::from_text(&"a".repeat(64)).unwrap());
     let new_node = cluster.add_node(0).await;
-    for (index, (write, other)) in create_writes(1).iter().zip(create_writes(2)).enumerate() {
+    for (index, (write, other)) in writes.iter().zip(create_writes(2)).enumerate() {
         let request_id = Some(["0", "1", "2"][index]);
         assert_eq!(new_node.try_commit(write, request_id).await.as_ref(), Ok(&outcomes[index]));
         let refusal = new_node.try_commit(&other, request_id).await.unwrap_err();
@@ -236,7 +236,7 @@ async fn a_repeat_outlasts_an_erasure_but_its_key_is_deleted_within_two_hours() 
     }
     cluster.secret = secret;
     let new_node = cluster.add_node(0).await;
-    for (index, guess) in create_writes(1).iter().enumerate() {
+    for (index, guess) in writes.iter().enumerate() {
         let outcome = new_node.try_commit(guess, Some(&index.to_string())).await;
         assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown, "{guess:?}");
     }
