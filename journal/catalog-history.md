@@ -78,3 +78,33 @@ With everything in place, the 24 seeds and the five scripted cases pass in 2 s.
 
 This design missed [a rollback of only the last second](bugs/rollback-of-last-write.md), and let
 [a node that had been down since before the backup](bugs/restored-snapshot-is-served.md) serve it.
+
+## Restores from files, and nodes that join a copy
+
+Two wrong answers remained in 0.2.0, each with an expected failure:
+
+1. A catalog restored from a copy of its files has no trace of the restore. A node that had been down since before the copy served it, while the
+   coordinator that knew better was down too.
+2. After a rollback was accepted on a copy, a node of the original that was started on that copy joined it and deleted its newer replicas. A poll of
+   its former peers caught that only while one of them answered and the node had kept its address.
+
+The second is closed by a rule: a directory of an abandoned history joins only with `--accept-rollback` on its own command line. The poll and
+its message are deleted. The cost is that a real restore needs the option on every node, also on one that returns weeks later.
+
+The first has no complete fix. To a node that missed the later writes, the restored catalog is byte for byte what it would see after a power
+loss that killed one coordinator. Only the choice of default is ours:
+
+| Option | Verdict |
+| --- | --- |
+| Start, as before | Serves rows that were deleted since |
+| Wait for every registered node, as after the restore of a snapshot | One dead worker among hundreds would need an operator after each power loss |
+| Wait for every coordinator at every start | A restart in a cluster that has lost a zone would wait for good |
+| **Wait for every coordinator, unless another node is serving** | Chosen. A coordinator stores evidence before it acknowledges a write, and a running node has verified the catalog continuously |
+
+A coordinator's confirmation is a catalog key, and a backup can hold an old one. So a node counts only those that were written after its own
+listing, and a waiting coordinator rewrites its key at each poll. Only coordinators that have run on the present history count, so an accepted
+rollback waits for nobody. The override's ID is derived from the coordinators' registrations, which every start rewrites, so an option that is
+left in a unit file does not cover the next start.
+
+What remains is assumed: the catalog's files are not rolled back while every coordinator with newer evidence is unknown to that copy, or is
+declared lost. Two fault tests had restarted the nodes of a stopped cluster one at a time, each after the previous one served. They start them together.

@@ -1,4 +1,4 @@
-"""A known issue in the README."""
+"""A known issue in docs/known-issues.md."""
 
 import pyarrow as pa
 import pytest
