@@ -8,7 +8,7 @@ fault was in every input that was not a field of a body's struct.
 
 ## What the audit found
 
-Each row was confirmed by a test in `test_ignored_options.py` that fails on 0.2.0, unless it says otherwise.
+The audit read every parser and tried combinations of options. Its tests are in `test_ignored_options.py` and `test_page.py`, and fail on 0.2.0.
 
 | Input | 0.2.0 | Now refused by |
 | --- | --- | --- |
@@ -21,10 +21,11 @@ Each row was confirmed by a test in `test_ignored_options.py` that fails on 0.2.
 | Python: `snapshot.scan(table=..., lease=...)` | Overwritten by the snapshot's own | A list of the options of a read |
 | `--tls-ca` or `tls_ca=` with `grpc://` | The token went out in plaintext | The Rust client |
 | `--url` beside `--cluster`, or beside `token create --secret-file` | Ignored | The command |
+| `import --first-id` beside an ID column; a repeated name in `--column` | Ignored; the first won | The command |
 | The page's link with `filter=` for `where=` | All photos were shown | An error in place of the grid |
 
 Left as they are: `request_id` beside `dry_run`, because clients of 0.2.0 add one to every update and delete, and a dry run has nothing
-to deduplicate; unknown HTTP headers, which proxies add; `PINRANK_URL` and `PINRANK_TLS_CA`, which are defaults; and a node's options for a role
+to deduplicate; unknown HTTP headers, which proxies add; options of `import` for input that it does not meet, such as `--whitespace` with Parquet; `PINRANK_URL` and `PINRANK_TLS_CA`, which are defaults; and a node's options for a role
 that it lacks, because `pinrank host` passes one list to every host.
 
 ## Options considered

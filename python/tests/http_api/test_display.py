@@ -110,3 +110,14 @@ def test_it_needs_the_write_role(client, table, send_request):
         body = {"table": table.name, **DISPLAY}
         response = send_request("POST", "/v1/actions/set_display", token=token, json=body)
         assert response.status_code == status
+
+
+def test_an_import_restores_it_only_to_an_empty_table(client, table, run_command, tmp_path):
+    table.set_display(**DISPLAY)
+    run_command("export", table.name, tmp_path / "backup")
+    client.drop_table(table.name)
+    run_command("import", table.name, tmp_path / "backup")
+    assert table.describe()["display"] == DISPLAY
+    table.set_display()
+    run_command("import", table.name, tmp_path / "backup", "--restart")
+    assert table.describe()["display"] == NO_DISPLAY

@@ -13,7 +13,7 @@ const MAX_USABLE_VALUE_COUNT: usize = 100;
 const MAX_USABLE_VALUE_BYTES: usize = 1024;
 
 /// What the web page shows of a row. The catalog stores this struct.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TableDisplay {
     /// The text column that a card shows, and in which the page searches for words.

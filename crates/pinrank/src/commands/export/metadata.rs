@@ -6,7 +6,7 @@ use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::encode_arrow_schema;
 use parquet::file::metadata::{FileMetaData, KeyValue};
-use pinrank_core::api::{SourceVersions, TableDescription, TakedownInfo};
+use pinrank_core::api::{SourceVersions, TableDescription, TableDisplay, TakedownInfo};
 use pinrank_core::{Metric, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -45,6 +45,9 @@ pub struct ExportMetadata {
     /// The sources in the table's lineage.
     #[serde(default)]
     pub sources: SourceVersions,
+    /// The columns that the web page shows.
+    #[serde(default)]
+    pub display: TableDisplay,
     #[serde(flatten)]
     pub definition: TableDefinition,
 }
@@ -78,6 +81,7 @@ impl ExportMetadata {
             row_count,
             takedowns,
             sources,
+            display: description.display.clone(),
             definition: description.into(),
         }
     }

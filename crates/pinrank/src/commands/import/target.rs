@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use clap::Args;
 use itertools::Itertools;
 use pinrank_client::{Client, Table};
-use pinrank_core::api::{CreateTable, TableDescription};
+use pinrank_core::api::{CreateTable, TableDescription, TableDisplay};
 use pinrank_core::{ErrorCode, Metric, TableSchema};
 use tokio::task::block_in_place;
 
@@ -21,6 +21,7 @@ use crate::commands::export::TableDefinition;
 use crate::commands::input::{
     ColumnHints, Format, InputFile, Inspection, Split, remove_descriptor_marks,
 };
+use crate::commands::output::print_message;
 use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
@@ -121,6 +122,7 @@ pub(super) struct Target {
     table: Table,
     options: TableOptions,
     existing: Option<(TableDescription, TableSchema)>,
+    exported_display: TableDisplay,
 }
 
 impl Target {
@@ -175,10 +177,12 @@ impl Target {
             let id_column = options.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
             match_headers(splits, &[id_column]);
         }
+        let export = splits.iter().find_map(|split| split.file.export.as_ref());
+        let exported_display = export.map(|export| export.display.clone()).unwrap_or_default();
         for Split { file, .. } in splits {
             options.check_export(file).map_err(|error| file.locate_error(error))?;
         }
-        Ok(Self { client: client.clone(), table, options, existing })
+        Ok(Self { client: client.clone(), table, options, existing, exported_display })
     }
 
     /// Returns the name of the column that .npy files hold.
@@ -333,14 +337,41 @@ impl Target {
     }
 
     /// Creates the table with `schema`, unless it exists.
-    pub async fn open_table(self, schema: &TableSchema) -> Result<(TableDescription, TableSchema)> {
-        if let Some(existing) = self.existing {
-            return Ok(existing);
-        }
-        self.create_table(schema).await?;
-        let (description, schema) = load_table(&self.table).await?;
-        self.options.check_table(&(&description).into())?;
+    pub async fn open_table(
+        mut self,
+        schema: &TableSchema,
+    ) -> Result<(TableDescription, TableSchema)> {
+        let (description, schema) = match self.existing.take() {
+            Some(existing) => existing,
+            None => {
+                self.create_table(schema).await?;
+                let (description, schema) = load_table(&self.table).await?;
+                self.options.check_table(&(&description).into())?;
+                (description, schema)
+            }
+        };
+        self.restore_display(&description).await?;
         Ok((description, schema))
+    }
+
+    /// Gives an export's declaration to an empty table that has none, such as one that an
+    /// interrupted run has created. A refusal, as at an earlier format level, does not stop a restore.
+    async fn restore_display(self, description: &TableDescription) -> Result<()> {
+        let no_display = TableDisplay::default();
+        if description.row_count > 0
+            || description.display != no_display
+            || self.exported_display == no_display
+        {
+            return Ok(());
+        }
+        let action = self.exported_display.into_action(description.table.clone());
+        match self.client.call_action(&action).await {
+            Err(error) if error.code == ErrorCode::InvalidArgument => print_message(format_args!(
+                "The columns of the web page are not declared; run `pinrank table set-display`. {error}"
+            )),
+            outcome => drop(outcome?),
+        }
+        Ok(())
     }
 
     async fn create_table(&self, schema: &TableSchema) -> Result<()> {
