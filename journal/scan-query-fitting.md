@@ -126,3 +126,22 @@ codes need as many instructions as a prefix with the same error.
 For 100 queries over segments of 40,000 rows, the prefix kernel is 59% of the time, at 3.1 vector operations a
 nanosecond of a peak of 4. Decisions for each tile and prefetching survivors are 11%, and encoding each query for
 each segment 9%. One basis for a whole table would remove half of that, and most of the fixed cost of fitting.
+
+## Several languages: the mean is not enough
+
+0.2.0 stopped storing fitted structures, and so fitted only to queries whose mean differs from the rows'. Six languages' offsets cancel
+(squared shift 0.14 of the variance; the limit is 0.25), so it never fitted to the target's own traffic. No test had several offsets.
+
+| Rule | Result |
+| --- | --- |
+| Always fit | Every restart refits every table, also for image queries |
+| Also fit if the queries' mean squared cosine is over four times that of random vectors (a prototype) | Real rows are concentrated themselves, so queries like them would be refitted after every restart. Not measured |
+| **Also fit if it is over twice that of the vectors that the segment was fitted to** | Chosen. The rows' value comes from 128 row codes, so the stored format is unchanged and a restart reads no vector for it |
+
+The rule has one direction: structures that were fitted to concentrated queries also suit the rows, because the basis covers both.
+One run on a busy Xeon (family 6, model 207), 1.57M archive rows in segments of 131,072, mean milliseconds a call:
+
+| Kernel | `8x25:traffic` | `24x25:traffic` | `48x50:traffic` | Refined rows a query in the last |
+| --- | --- | --- | --- | --- |
+| `avx2` | 20.4 to 16.0 | 36.1 to 27.4 | 68.8 to 46.0 | 3,660 to 2,344 |
+| `avx512` | 17.5 to 13.1 | 22.6 to 21.8 | 38.3 to 27.9 | 2,207 to 1,167 |

@@ -12,7 +12,7 @@ use pinrank_core::Metric;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::codes::convert_vector;
+use crate::codes::{RowCodes, compute_dot, convert_vector};
 
 const SAMPLE_SIZE: usize = 512;
 /// Fewer distinct queries than this say too little about the next ones, and too much about each.
@@ -26,6 +26,10 @@ const MIXED_QUERY_COUNT: usize = 16;
 const WINDOW_QUERY_COUNT: u64 = 65_536;
 /// Two means are similar if their squared distance is at most this fraction of the variance.
 const MAX_RELATIVE_MEAN_SHIFT: f64 = 0.25;
+/// Structures suit queries whose concentration is at most this multiple of the one that they were fitted to.
+const MAX_RELATIVE_CONCENTRATION: f64 = 2.0;
+/// A concentration is measured on all pairs of this many vectors.
+const COMPARED_VECTOR_COUNT: usize = 128;
 
 /// The number of the period in which queries were recorded. All that is derived from them holds a clone.
 pub(crate) type QueryEpoch = Arc<i64>;
@@ -112,11 +116,44 @@ impl QuerySample {
     }
 }
 
-/// Some queries with their mean and variance. Unless the metric is l2, a query's length does not
+/// What decides whether structures that were fitted to some vectors suit other queries.
+#[derive(Clone)]
+pub(crate) struct Moments {
+    pub mean: Arc<[f64]>,
+    /// The mean squared cosine between two deviations from the mean: about 1 / n if they span n
+    /// directions evenly. The offsets of several languages raise it, although they cancel in the mean.
+    concentration: f64,
+}
+
+impl Moments {
+    /// Returns the moments of rows with this `mean`. The `codes` give the same result after a restart,
+    /// without a read of the vectors.
+    pub fn from_rows(mean: Arc<[f64]>, codes: &RowCodes) -> Self {
+        let step = codes.row_count().div_ceil(COMPARED_VECTOR_COUNT);
+        let positions = (0..codes.row_count()).step_by(step);
+        let residuals = positions.map(|position| codes.decode_direction(position));
+        Self { mean, concentration: measure_concentration(residuals.collect()) }
+    }
+}
+
+/// Returns the mean squared cosine of all pairs of `deviations`.
+fn measure_concentration(deviations: Vec<Vec<f64>>) -> f64 {
+    let squared_norms = Vec::from_iter(deviations.iter().map(|vector| compute_dot(vector, vector)));
+    let mut sum = 0.0;
+    for (left, deviation) in deviations.iter().enumerate() {
+        for right in 0..left {
+            let product = (squared_norms[left] * squared_norms[right]).max(f64::MIN_POSITIVE);
+            sum += compute_dot(deviation, &deviations[right]).powi(2) / product;
+        }
+    }
+    sum / (deviations.len() * (deviations.len() - 1) / 2).max(1) as f64
+}
+
+/// Some queries with their moments and variance. Unless the metric is l2, a query's length does not
 /// affect its ranking, so these two describe the normalized queries.
 pub(crate) struct QueryProfile {
     pub vectors: Vec<Arc<[f32]>>,
-    pub mean: Arc<[f64]>,
+    pub moments: Moments,
     /// `None` if rows stand in for the queries.
     pub epoch: Option<QueryEpoch>,
     variance: f64,
@@ -136,8 +173,14 @@ impl QueryProfile {
             mean_square += weight * point.iter().map(|value| value * value).sum::<f64>();
         }
         let variance = mean_square - mean.iter().map(|value| value * value).sum::<f64>();
-        let (mean, variance) = (mean.into(), variance.max(0.0));
-        Self { vectors, mean, epoch: None, variance, is_synthetic: false }
+        let compute_deviation = |vector: &Arc<[f32]>| {
+            convert_vector(metric, vector, &mut point);
+            point.iter().zip(&mean).map(|(value, mean)| value - mean).collect()
+        };
+        let compared = vectors.iter().step_by(vectors.len().div_ceil(COMPARED_VECTOR_COUNT));
+        let concentration = measure_concentration(compared.map(compute_deviation).collect());
+        let moments = Moments { mean: mean.into(), concentration };
+        Self { vectors, moments, epoch: None, variance: variance.max(0.0), is_synthetic: false }
     }
 
     fn into_synthetic(self: Arc<Self>) -> Arc<Self> {
@@ -153,7 +196,7 @@ impl QueryProfile {
         let (count, mut random) = (self.vectors.len(), rand::rng());
         let sum_component =
             |index| self.vectors.iter().map(|vector| vector[index] / count as f32).sum();
-        let mean: Vec<f32> = (0..self.mean.len()).map(sum_component).collect();
+        let mean: Vec<f32> = (0..self.moments.mean.len()).map(sum_component).collect();
         let synthesize_query = |_| {
             let mut query = mean.clone();
             for index in rand::seq::index::sample(&mut random, count, MIXED_QUERY_COUNT) {
@@ -166,14 +209,16 @@ impl QueryProfile {
             Arc::from(query)
         };
         let vectors = (0..count).map(synthesize_query).collect();
-        let (mean, variance) = (self.mean.clone(), self.variance);
-        Self { vectors, mean, epoch: self.epoch.clone(), variance, is_synthetic: true }
+        let (moments, variance) = (self.moments.clone(), self.variance);
+        Self { vectors, moments, epoch: self.epoch.clone(), variance, is_synthetic: true }
     }
 
-    /// Returns whether structures that were fitted to queries with this `mean` suit these too.
-    pub fn has_similar_mean(&self, mean: &[f64]) -> bool {
-        let squares = self.mean.iter().zip(mean).map(|(left, right)| (left - right).powi(2));
+    /// Returns whether structures that were fitted to vectors with these moments suit the queries.
+    pub fn is_similar_to(&self, fitted: &Moments) -> bool {
+        let Moments { mean, concentration } = &self.moments;
+        let squares = mean.iter().zip(&*fitted.mean).map(|(left, right)| (left - right).powi(2));
         squares.sum::<f64>() <= MAX_RELATIVE_MEAN_SHIFT * self.variance
+            && *concentration <= MAX_RELATIVE_CONCENTRATION * fitted.concentration
     }
 }
 
@@ -195,7 +240,7 @@ mod tests {
         let vectors = sample.get_profile().unwrap().vectors.clone();
         assert!(vectors.iter().all(|vector| !real.vectors.contains(vector)));
         let synthetic = QueryProfile::new(Metric::L2, vectors);
-        assert!(synthetic.has_similar_mean(&real.mean));
+        assert!(synthetic.is_similar_to(&real.moments));
         assert!((0.5..2.0).contains(&(synthetic.variance / real.variance)));
     }
 
@@ -209,7 +254,7 @@ mod tests {
         let is_revealed = sample.get_profile().is_some_and(|profile| {
             (0..erased.len()).all(|index| {
                 let other_sum: f64 = others.iter().map(|query| f64::from(query[index])).sum();
-                let component = profile.mean[index] * MIN_QUERY_COUNT as f64 - other_sum;
+                let component = profile.moments.mean[index] * MIN_QUERY_COUNT as f64 - other_sum;
                 (component - f64::from(erased[index])).abs() < 1e-3
             })
         });
@@ -246,13 +291,13 @@ mod tests {
         record_queries(MIN_QUERY_COUNT - 1, 0.0);
         assert!(sample.get_profile().is_none());
         record_queries(WINDOW_QUERY_COUNT, 0.0);
-        let mean = sample.get_profile().unwrap().mean.clone();
+        let moments = sample.get_profile().unwrap().moments.clone();
 
         record_queries(500, 10.0);
         record_queries(WINDOW_QUERY_COUNT, 0.0);
-        assert!(sample.get_profile().unwrap().has_similar_mean(&mean));
+        assert!(sample.get_profile().unwrap().is_similar_to(&moments));
 
         record_queries(WINDOW_QUERY_COUNT, 10.0);
-        assert!(!sample.get_profile().unwrap().has_similar_mean(&mean));
+        assert!(!sample.get_profile().unwrap().is_similar_to(&moments));
     }
 }

@@ -9,7 +9,7 @@ use pinrank_core::{Metric, Result};
 use crate::codes::{Prefilter, RowCodes, RowOrder};
 use crate::memory::LINE_BYTES;
 use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
-use crate::query_sample::{QueryEpoch, QueryProfile};
+use crate::query_sample::{Moments, QueryEpoch, QueryProfile};
 use crate::{QuerySample, RowMask, VectorSource};
 
 /// The rounding margins of the bounds hold up to this dimension.
@@ -28,8 +28,8 @@ pub struct SegmentIndex {
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
     pub(crate) prefilter: Option<Arc<Prefilter>>,
-    /// The mean of the queries to which the structures were fitted, or `None` before optimization.
-    pub(crate) query_mean: Option<Arc<[f64]>>,
+    /// Those of the queries to which the structures were fitted, or `None` before optimization.
+    pub(crate) query_moments: Option<Moments>,
     /// `None` unless the structures were derived from sampled queries.
     pub(crate) query_epoch: Option<QueryEpoch>,
     pub(crate) query_sample: Option<Arc<QuerySample>>,
@@ -74,7 +74,7 @@ impl SegmentIndex {
             ids,
             codes: codes.transpose()?.map(Arc::new),
             prefilter: None,
-            query_mean: None,
+            query_moments: None,
             query_epoch: None,
             query_sample: None,
         })
@@ -111,10 +111,11 @@ impl SegmentIndex {
         {
             return true;
         }
-        let is_outdated = |mean: &Arc<[f64]>| {
-            self.get_query_profile().is_some_and(|profile| !profile.has_similar_mean(mean))
+        let is_outdated = |moments: &Moments| {
+            self.get_query_profile().is_some_and(|profile| !profile.is_similar_to(moments))
         };
-        self.row_count() >= MIN_OPTIMIZED_ROWS && self.query_mean.as_ref().is_none_or(is_outdated)
+        self.row_count() >= MIN_OPTIMIZED_ROWS
+            && self.query_moments.as_ref().is_none_or(is_outdated)
     }
 
     /// Returns this index with the structures that suit its rows and queries best, or `None` unless
@@ -124,10 +125,10 @@ impl SegmentIndex {
         let codes = self.codes.as_ref().filter(|_| self.needs_optimization())?;
         let vectors = self.vectors.read_components(self.row_count(), self.dimension).ok()?;
         let index = self.clone().with_vector_source(VectorSource::Memory(vectors));
-        let Optimization { codes, prefilter, query_mean, query_epoch } =
+        let Optimization { codes, prefilter, query_moments, query_epoch } =
             optimize_structures(&index, codes, self.get_query_profile().as_deref());
-        let (prefilter, query_mean) = (prefilter.map(Arc::new), Some(query_mean));
-        Some(Self { codes: Some(codes), prefilter, query_mean, query_epoch, ..self.clone() })
+        let (prefilter, query_moments) = (prefilter.map(Arc::new), Some(query_moments));
+        Some(Self { codes: Some(codes), prefilter, query_moments, query_epoch, ..self.clone() })
     }
 
     /// Returns whether [`Self::optimize`] derived the structures from sampled queries too. They can

@@ -12,6 +12,7 @@ use pinrank_core::{Error, Metric, Result};
 
 use crate::codes::{NibbleCodes, Prefilter, RowCodes};
 use crate::memory::allocate_zeroed;
+use crate::query_sample::Moments;
 use crate::{SegmentIndex, VectorSource};
 
 /// Increase this whenever the layout or the meaning of a stored field changes.
@@ -111,7 +112,7 @@ impl SegmentIndex {
     /// Passes the scan structures to `sink`, without the vectors and the IDs.
     pub fn write_structures(&self, sink: &mut Sink) -> io::Result<()> {
         create_header(self.metric, self.dimension, self.row_count()).write_to(sink)?;
-        self.query_mean.as_deref().map(Vec::from).write_to(sink)?;
+        self.query_moments.as_ref().map(|moments| moments.mean.to_vec()).write_to(sink)?;
         self.codes.write_to(sink)?;
         match self.prefilter.as_deref() {
             None => 0.write_to(sink),
@@ -136,6 +137,9 @@ impl SegmentIndex {
             Vec::read_from(bytes).filter(|stored: &Vec<usize>| *stored == header)?;
             let query_mean = Option::<Vec<f64>>::read_from(bytes)?.map(Arc::from);
             let codes = Option::<Arc<RowCodes>>::read_from(bytes)?;
+            let query_moments = query_mean
+                .zip(codes.as_deref())
+                .map(|(mean, codes)| Moments::from_rows(mean, codes));
             let prefilter = match usize::read_from(bytes)? {
                 0 => None,
                 1 => Some(Prefilter::Nibbles(NibbleCodes::build(codes.clone()?))),
@@ -150,7 +154,7 @@ impl SegmentIndex {
                 ids,
                 codes,
                 prefilter,
-                query_mean,
+                query_moments,
                 query_epoch: None,
                 query_sample: None,
             };

@@ -46,7 +46,7 @@ impl Prefilter {
 
 /// Returns the inner product, summed in an order that vectorizes.
 #[inline(always)]
-fn compute_dot(left: &[f64], right: &[f64]) -> f64 {
+pub fn compute_dot(left: &[f64], right: &[f64]) -> f64 {
     let (left_chunks, left_rest) = left.as_chunks::<16>();
     let (right_chunks, right_rest) = right.as_chunks::<16>();
     let mut sums = [0.0; 16];

@@ -106,6 +106,14 @@ impl RowCodes {
         self.order.as_ref().map_or(slot, |order| order.positions[slot as usize])
     }
 
+    /// Returns about a multiple of the residual of the row at `position`.
+    pub fn decode_direction(&self, position: usize) -> Vec<f64> {
+        let slot = self.order.as_ref().map_or(position as u32, |order| order.slots[position]);
+        let codes: &[u8] = bytemuck::cast_slice(self.matrix().get_row(slot));
+        let codes = codes[..self.frame.dimension()].iter();
+        codes.map(|&code| f64::from(code) - f64::from(ZERO_POINT)).collect()
+    }
+
     #[inline(always)]
     pub fn prefetch_position(&self, slot: u32) {
         if let Some(order) = &self.order {

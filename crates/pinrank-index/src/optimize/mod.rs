@@ -10,7 +10,7 @@ pub use self::probe::{list_cluster_survivors, list_survivors, visit_bounds};
 use crate::SegmentIndex;
 use crate::codes::{ClusterCodes, NibbleCodes, Prefilter, RowCodes, RunCodes, sample_rows};
 use crate::kernel::TILE_ROWS;
-use crate::query_sample::{QueryEpoch, QueryProfile};
+use crate::query_sample::{Moments, QueryEpoch, QueryProfile};
 
 /// Below this, encoding a second form of each query costs about as much as a prefilter saves.
 pub const MIN_OPTIMIZED_ROWS: usize = 8192;
@@ -26,8 +26,8 @@ const MAX_RELATIVE_COST: f64 = 0.97;
 pub struct Optimization {
     pub codes: Arc<RowCodes>,
     pub prefilter: Option<Prefilter>,
-    /// The mean of the queries to which they were fitted.
-    pub query_mean: Arc<[f64]>,
+    /// Those of the queries to which they were fitted.
+    pub query_moments: Moments,
     /// `None` if the rows stood in for the queries.
     pub query_epoch: Option<QueryEpoch>,
 }
@@ -43,11 +43,12 @@ pub fn optimize_structures(
     let rows = sample_rows(index.vectors.components(), dimension, ASSUMED_QUERIES)
         .map(Arc::from)
         .collect();
-    let row_profile = QueryProfile::new(metric, rows);
-    let profile = profile.filter(|profile| !profile.has_similar_mean(&row_profile.mean));
-    let axis = profile.map(|profile| &*profile.mean);
+    let mut row_profile = QueryProfile::new(metric, rows);
+    row_profile.moments = Moments::from_rows(row_profile.moments.mean, codes);
+    let profile = profile.filter(|profile| !profile.is_similar_to(&row_profile.moments));
+    let axis = profile.map(|profile| &*profile.moments.mean);
     let profile = profile.unwrap_or(&row_profile);
-    let codes = match (axis, &index.query_mean) {
+    let codes = match (axis, &index.query_moments) {
         (None, None) => codes.clone(),
         _ => Arc::new(RowCodes::build(metric, dimension, index.vectors.components(), axis)),
     };
@@ -55,7 +56,7 @@ pub fn optimize_structures(
     Optimization {
         codes,
         prefilter,
-        query_mean: profile.mean.clone(),
+        query_moments: profile.moments.clone(),
         query_epoch: profile.epoch.clone(),
     }
 }
