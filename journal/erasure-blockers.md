@@ -35,15 +35,15 @@ files that such an owner writes later are left to the periodic search for orphan
 
 ## Two controllers
 
-A controller marks the workers that leave a group and then proposes the map. In between, a second controller could survey the old
+A controller marks the workers that leave a group and then proposes the map. In between, a second controller could inspect the old
 map, find the worker clean and remove the marker.
 
 | Option | Result |
 | --- | --- |
 | Markers and map in one transaction | Rejected: a rebalancing can mark more than 128 workers |
 | Mark again after the proposal | Rejected: a crash in between leaves the same hole |
-| The marker names the epoch that a survey must have reached | Rejected: a new format, and a marker whose proposal is never sent stays |
-| Store the surveyed map's successor, even an unchanged one, before removing markers | Chosen: the other proposal then fails. One more write of the map when a marked worker is found clean |
+| The marker names the epoch that an inspection must have reached | Rejected: a new format, and a marker whose proposal is never sent stays |
+| Store the inspected map's successor, even an unchanged one, before removing markers | Chosen: the other proposal then fails. One more write of the map when a marked worker is found clean |
 
 ## S3 versions
 

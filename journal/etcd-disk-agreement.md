@@ -49,7 +49,7 @@ bbolt checksums only its meta pages, and the log is truncated, so a member canno
 
 Stopped members differ in their last revision and in their compaction. Each pair compares the range that both hold: the
 live records at its start, and every record in it. Sums of record hashes give the digest of any range after one scan.
-A host learns the others' ranges from their reports, which costs one more survey of 250 ms.
+A host learns the others' ranges from their reports, which costs one more inspection of 250 ms.
 
 Records that only one database holds cannot be compared while stopped: normally the last 100 ms, etcd's commit interval.
 So a resumed member also compares `HashKV` once it has a quorum, and stops on a mismatch. Until then, and for damage to

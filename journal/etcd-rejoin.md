@@ -28,7 +28,7 @@ operator can supply the missing fact, by starting the host with an empty disk or
 
 Details that the design needed:
 
-- **Two plans must not run at once.** Surveys are not atomic, and disks change between them. Each report has a nonce, a
+- **Two plans must not run at once.** Inspections are not atomic, and disks change between them. Each report has a nonce, a
   plan names all nonces, every host accepts it, and a host that has decided to start accepts no other.
 - **The reports use etcd's peer port**, which the supervisor holds while etcd is stopped. A fifth port would have failed
   behind existing firewalls only at the next power loss. Holding the port also proves that etcd is not running.
@@ -49,7 +49,7 @@ have been committed with a lost disk, and a member that believes it is a learner
 ## Simulation
 
 `host::etcd::tests::simulation` drives the real decision functions on a model of Raft with three and five members. It
-draws partitions, kills, power losses, stale surveys, and old or empty disks for a minority. It requires that no
+draws partitions, kills, power losses, stale inspections, and old or empty disks for a minority. It requires that no
 acknowledged entry is replaced, that a quorum is always a majority of the hosts, and that all members vote in the end.
 It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED_COUNT` runs more. With 20,000 seeds
 for each size, no run failed, and 41 of the 40,000 ended in the unresolved promotion above, which the test accepts.

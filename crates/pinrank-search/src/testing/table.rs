@@ -49,8 +49,8 @@ fn create_batch(first_id: i64, vectors: &[Vec<f32>]) -> RecordBatch {
 
 async fn commit_version(tables: &Tables, prepared: PreparedAppend) -> Arc<Snapshot> {
     let transaction = Transaction {
-        compares: prepared.compares(),
-        success: prepared.operations(),
+        compares: prepared.list_compares(),
+        success: prepared.list_operations(),
         ..Transaction::default()
     };
     assert!(tables.catalog().transact(transaction).await.unwrap().succeeded);

@@ -145,7 +145,7 @@ impl Coordinator {
         let selector = create_selector(action.version, action.tag, None)?;
         let pin = tables.pin_selected_table(table, selector).await?;
         let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
-        tables.grant_lease_to(Some(self.create_applicant(caller, false)), &pin, ttl).await
+        tables.grant_lease_to(Some(self.create_lease_requester(caller, false)), &pin, ttl).await
     }
 
     async fn release_lease(&self, action: ReleaseLease, caller: &Caller) -> Result<Empty> {

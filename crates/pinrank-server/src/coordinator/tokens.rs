@@ -11,7 +11,7 @@ use pinrank_catalog::{
 use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
 use pinrank_core::{Error, LeaseId, Result, TokenId};
 use pinrank_rpc::{Caller, TokenLimits};
-use pinrank_table::{LeaseApplicant, REVOKED_TOKEN_PREFIX, validate_name};
+use pinrank_table::{LeaseRequester, REVOKED_TOKEN_PREFIX, validate_name};
 use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
@@ -183,11 +183,15 @@ impl Coordinator {
     }
 
     /// A lease ends with its token, and below role admin at the maximum age.
-    pub(super) fn create_applicant(&self, caller: &Caller, is_server_held: bool) -> LeaseApplicant {
+    pub(super) fn create_lease_requester(
+        &self,
+        caller: &Caller,
+        is_server_held: bool,
+    ) -> LeaseRequester {
         let (role_limit, token_expiry) =
             (self.get_max_lease_age(caller), caller.limits.expires_at());
         let max_age = role_limit.into_iter().chain(caller.limits.get_remaining_time()).min();
-        LeaseApplicant { token_id: caller.token_id, is_server_held, max_age, token_expiry }
+        LeaseRequester { token_id: caller.token_id, is_server_held, max_age, token_expiry }
     }
 
     pub(super) fn get_max_lease_age(&self, caller: &Caller) -> Option<Duration> {

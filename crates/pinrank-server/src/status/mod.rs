@@ -114,10 +114,10 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let blockers = context.tables.storage().list_offline_blockers().await?;
     let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
     let blocker = context.tables.storage().find_unknown_nodes_blocker().await?;
-    problems.extend(blocker.map(|message| Problem::degraded("erasure_blocked", message)));
+    problems.extend(blocker.map(|message| Problem::new_degraded("erasure_blocked", message)));
     problems.extend(failing_endpoints.iter().map(|address| {
         let message = format!("the etcd member at {address} is down, disconnected or not a voter");
-        Problem::degraded("catalog_member_down", message)
+        Problem::new_degraded("catalog_member_down", message)
     }));
     let mut summary = Summary::default();
     summary.add_problems(&problems);

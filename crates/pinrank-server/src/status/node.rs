@@ -143,15 +143,18 @@ impl NodeMonitor {
     fn list_readiness_problems(&self) -> Vec<Problem> {
         let alarms = self.catalog_alarms.borrow();
         let mut problems = Vec::from_iter(alarms.iter().map(|alarm| {
-            Problem::failing("catalog_alarm", format!("etcd has the alarm {alarm}, so writes fail"))
+            Problem::new_failing(
+                "catalog_alarm",
+                format!("etcd has the alarm {alarm}, so writes fail"),
+            )
         }));
         if let Some(error) = &self.observations.lock().catalog_error {
-            problems.push(Problem::failing("catalog_unreachable", &error.message));
+            problems.push(Problem::new_failing("catalog_unreachable", &error.message));
         }
         if self.shutdown.is_cancelled() {
-            problems.push(Problem::degraded("node_not_ready", "it is shutting down"));
+            problems.push(Problem::new_degraded("node_not_ready", "it is shutting down"));
         } else if self.search.as_ref().is_some_and(|search| !search.is_ready()) {
-            problems.push(Problem::degraded("node_not_ready", "it is loading segments"));
+            problems.push(Problem::new_degraded("node_not_ready", "it is loading segments"));
         }
         problems
     }
@@ -161,14 +164,14 @@ impl NodeMonitor {
         let search = self.search.as_ref().map(SearchNode::get_status).unwrap_or_default();
         if let Some(segment) = search.unreadable_segment {
             let message = format!("it cannot load segment {segment}; its log has the error");
-            problems.push(Problem::failing("table_unreadable", message));
+            problems.push(Problem::new_failing("table_unreadable", message));
         }
         if search.required_bytes > search.budget_bytes {
             let message = format!(
                 "its segments need {} bytes, but --search-memory leaves them {}",
                 search.required_bytes, search.budget_bytes
             );
-            problems.push(Problem::degraded("search_memory_full", message));
+            problems.push(Problem::new_degraded("search_memory_full", message));
         }
         let observations = self.observations.lock();
         problems.extend(observations.storage_problems.clone());
@@ -178,7 +181,7 @@ impl NodeMonitor {
         {
             let count = observations.corrupted_file_count;
             let message = format!("{count} files on its disk have failed their checksum");
-            problems.push(Problem::degraded("disk_corruption", message));
+            problems.push(Problem::new_degraded("disk_corruption", message));
         }
         problems
     }
@@ -191,17 +194,21 @@ impl NodeMonitor {
             observations.last_corruption_time = Some(Instant::now());
         }
         // Other workers take the writes of a full replica disk, but a store has no substitute.
-        let create_problem = if health.is_store { Problem::failing } else { Problem::degraded };
+        let create_problem =
+            if health.is_store { Problem::new_failing } else { Problem::new_degraded };
         let problems = [
             health
                 .space_error
                 .filter(|error| error.code == ErrorCode::Overloaded)
                 .map(|error| create_problem("disk_full", error.message)),
             health.disk_error.map(|error| {
-                Problem::degraded("disk_failed", format!("its disk has failed: {}", error.message))
+                Problem::new_degraded(
+                    "disk_failed",
+                    format!("its disk has failed: {}", error.message),
+                )
             }),
             health.store_error.map(|error| {
-                Problem::failing(
+                Problem::new_failing(
                     "store_unavailable",
                     format!("it cannot use a store: {}", error.message),
                 )

@@ -37,12 +37,12 @@ pub(super) struct Problem {
 }
 
 impl Problem {
-    pub fn degraded(cause: &str, message: impl ToString) -> Self {
+    pub fn new_degraded(cause: &str, message: impl ToString) -> Self {
         Self { state: State::Degraded, cause: cause.to_owned(), message: message.to_string() }
     }
 
-    pub fn failing(cause: &str, message: impl ToString) -> Self {
-        Self { state: State::Failing, ..Self::degraded(cause, message) }
+    pub fn new_failing(cause: &str, message: impl ToString) -> Self {
+        Self { state: State::Failing, ..Self::new_degraded(cause, message) }
     }
 }
 
@@ -66,14 +66,13 @@ pub(super) fn find_problems(
                 node.id
             );
         }
-        Problem::degraded("node_down", message)
+        Problem::new_degraded("node_down", message)
     };
     let mut problems = Vec::from_iter(down_nodes.iter().map(describe_down_node));
     for (node, report) in members {
         match report {
-            None => {
-                problems.push(Problem::degraded("node_down", name_node(node) + " does not answer"))
-            }
+            None => problems
+                .push(Problem::new_degraded("node_down", name_node(node) + " does not answer")),
             Some(node_problems) => problems.extend(node_problems.iter().map(|problem| Problem {
                 message: format!("{}: {}", name_node(node), problem.message),
                 ..problem.clone()
@@ -96,7 +95,7 @@ pub(super) fn find_problems(
              disk and then run `pinrank declare-destroyed {}`",
             blocker.node_id
         );
-        Problem::degraded("erasure_blocked", message)
+        Problem::new_degraded("erasure_blocked", message)
     }));
     problems.extend(find_missing_roles(members, storage));
     problems.extend(find_storage_problems(members, storage));
@@ -137,7 +136,7 @@ fn find_missing_roles(members: &[MemberReport], storage: &StorageStatus) -> Vec<
     let writable_count = workers.clone().filter(is_writable).count();
     let mut problems = Vec::new();
     if !answering.clone().any(|(node, _)| node.roles.search) {
-        problems.push(Problem::failing("too_few_nodes", "no search node answers"));
+        problems.push(Problem::new_failing("too_few_nodes", "no search node answers"));
     }
     if has_replicas(storage) && writable_count < storage.replica_count {
         let message = format!(
@@ -145,9 +144,9 @@ fn find_missing_roles(members: &[MemberReport], storage: &StorageStatus) -> Vec<
              there are {writable_count}",
             storage.replica_count
         );
-        problems.push(Problem::failing("too_few_nodes", message));
+        problems.push(Problem::new_failing("too_few_nodes", message));
     } else if workers.count() == 0 {
-        problems.push(Problem::failing("too_few_nodes", "no fetch worker answers"));
+        problems.push(Problem::new_failing("too_few_nodes", "no fetch worker answers"));
     }
     problems
 }
@@ -159,17 +158,17 @@ fn has_replicas(storage: &StorageStatus) -> bool {
 fn find_storage_problems(members: &[MemberReport], storage: &StorageStatus) -> Vec<Problem> {
     let mut problems = Vec::from_iter(storage.unreadable_files.iter().map(|file| {
         let message = format!("table '{}': file {}: {}", file.table, file.file_id, file.error);
-        Problem::failing("table_unreadable", message)
+        Problem::new_failing("table_unreadable", message)
     }));
     problems.extend(storage.damaged_file_ids.iter().map(|file_id| {
-        Problem::failing(
+        Problem::new_failing(
             "store_corruption",
             format!("file {file_id} in the store is damaged or missing"),
         )
     }));
     let Some(replication) = &storage.replication else {
         let unknown =
-            Problem::degraded("replicas_unknown", "the controller has not compared the disks");
+            Problem::new_degraded("replicas_unknown", "the controller has not compared the disks");
         problems.extend(has_replicas(storage).then_some(unknown));
         return problems;
     };
@@ -183,18 +182,18 @@ fn find_storage_problems(members: &[MemberReport], storage: &StorageStatus) -> V
     {
         let message =
             format!("the controller last compared the disks {} s ago", replication.age_ms / 1000);
-        problems.push(Problem::degraded("replicas_unknown", message));
+        problems.push(Problem::new_degraded("replicas_unknown", message));
     }
     if let count @ 1.. = replication.unavailable_file_count {
         let message = format!("{count} files have no intact copy on a worker that answers");
-        problems.push(Problem::failing("files_unavailable", message));
+        problems.push(Problem::new_failing("files_unavailable", message));
     }
     if let count @ 1.. = replication.under_replicated_file_count {
         let (copy_count, tolerance) = (storage.replica_count, replication.fault_tolerance);
         let message = format!(
             "{count} files have fewer than {copy_count} copies; {tolerance} more disks may be lost"
         );
-        problems.push(Problem::degraded("under_replicated", message));
+        problems.push(Problem::new_degraded("under_replicated", message));
     }
     problems
 }
@@ -234,7 +233,7 @@ mod tests {
 
     #[test]
     fn full_search_memory_is_failing_unless_another_group_has_memory() {
-        let full_memory = [Problem::degraded("search_memory_full", "")];
+        let full_memory = [Problem::new_degraded("search_memory_full", "")];
         let (healthy, full) = (Some(&[][..]), Some(&full_memory[..]));
         let list_causes = |reports| list_causes(reports, Some(ReplicationStatus::default()));
         let reports = [healthy, full, full];
@@ -244,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_lost_or_full_worker_is_failing_only_if_too_few_remain() {
-        let full_disk = [Problem::degraded("disk_full", "")];
+        let full_disk = [Problem::new_degraded("disk_full", "")];
         let (healthy, full) = (Some(&[][..]), Some(&full_disk[..]));
         let cases: [(&[_], &[&str]); _] = [
             (&[healthy, healthy], &[]),

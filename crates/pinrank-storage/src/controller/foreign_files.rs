@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, future, stream};
 use pinrank_core::{FileId, FileRef, GroupId};
 
-use super::survey::Survey;
+use super::inspection::Inspection;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::protocol::ReleaseFiles;
 
@@ -19,36 +19,36 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) type RepairSources = BTreeMap<GroupId, BTreeSet<String>>;
 
 /// Deletes the foreign files that are orphans or that every member of their group has reported, and
-/// removes them from the survey's `foreign_files`.
-pub(super) async fn release_files(context: &Context, survey: &mut Survey) {
+/// removes them from the inspection's `foreign_files`.
+pub(super) async fn release_files(context: &Context, inspection: &mut Inspection) {
     let missing_copies: HashSet<_> =
-        survey.iter_missing_files().map(|(worker, file)| (worker, file.id)).collect();
+        inspection.iter_missing_files().map(|(worker, file)| (worker, file.id)).collect();
     let is_replicated = |file: &FileRef| {
         let has_copy = |member| {
-            survey.reports.contains_key(member) && !missing_copies.contains(&(*member, file.id))
+            inspection.reports.contains_key(member) && !missing_copies.contains(&(*member, file.id))
         };
-        survey.live_files.contains_file(file.id)
-            && survey
+        inspection.live_files.contains_file(file.id)
+            && inspection
                 .map
                 .groups
                 .get(&file.group)
                 .is_some_and(|group| group.members.iter().all(has_copy))
     };
     let mut requests = Vec::new();
-    for (&node_id, files) in &survey.foreign_files {
+    for (&node_id, files) in &inspection.foreign_files {
         let mut files = files.clone();
-        files.retain(|file| survey.disk_orphans.contains(file) || is_replicated(file));
+        files.retain(|file| inspection.disk_orphans.contains(file) || is_replicated(file));
         requests.extend((!files.is_empty()).then_some(ReleaseFiles { node_id, files }));
     }
     for ReleaseFiles { node_id, files } in send_releases(context, requests).await {
         let file_ids: HashSet<FileId> = files.iter().map(|file| file.id).collect();
-        survey
+        inspection
             .foreign_files
             .entry(node_id)
             .or_default()
             .retain(|file| !file_ids.contains(&file.id));
     }
-    survey.foreign_files.retain(|_, files| !files.is_empty());
+    inspection.foreign_files.retain(|_, files| !files.is_empty());
 }
 
 /// Returns the `requests` that their workers have confirmed.
@@ -63,9 +63,9 @@ pub(super) async fn send_releases(
     calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
 }
 
-pub(super) fn list_repair_sources(context: &Context, survey: &Survey) -> RepairSources {
+pub(super) fn list_repair_sources(context: &Context, inspection: &Inspection) -> RepairSources {
     let mut sources = RepairSources::new();
-    for (&worker, files) in &survey.foreign_files {
+    for (&worker, files) in &inspection.foreign_files {
         for group_id in BTreeSet::from_iter(files.iter().map(|file| file.group)) {
             sources.entry(group_id).or_default().extend(context.get_address(worker));
         }

@@ -6,13 +6,13 @@
 
 mod fencing;
 mod foreign_files;
+mod inspection;
 mod known_disks;
 mod live_index;
 mod orphans;
 mod rollback;
 mod round;
 mod store_damage;
-mod survey;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;

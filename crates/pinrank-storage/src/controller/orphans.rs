@@ -10,7 +10,7 @@ use pinrank_core::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::foreign_files::send_releases;
-use super::survey::Survey;
+use super::inspection::Inspection;
 use crate::caches;
 use crate::context::Context;
 use crate::pending::{
@@ -26,13 +26,13 @@ const INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES: u32 = 30;
 const INTERVALS_BEFORE_EVICTION: u32 = 10;
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The records of unfinished deletions. They must be read before the survey, so that it covers
+/// The records of unfinished deletions. They must be read before the inspection, so that it covers
 /// every deletion that they record.
 pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
     /// The marked nodes that run without the fetch role, and so have no files.
     former_workers: HashSet<NodeId>,
-    /// The marked workers that have evicted every cached file that the survey does not list.
+    /// The marked workers that have evicted every cached file that the inspection does not list.
     evicted_workers: HashSet<NodeId>,
     orphans: Option<PendingRecord>,
     newer_files: Option<PendingRecord>,
@@ -62,14 +62,14 @@ impl DeletionRequests {
         })
     }
 
-    /// Returns whether `survey` may resolve the marker of a worker that has answered.
-    pub fn has_resolvable_marker(&self, survey: &Survey) -> bool {
-        self.markers.iter().any(|marker| self.is_clean(survey, marker.node.node_id))
+    /// Returns whether `inspection` may resolve the marker of a worker that has answered.
+    pub fn has_resolvable_marker(&self, inspection: &Inspection) -> bool {
+        self.markers.iter().any(|marker| self.is_clean(inspection, marker.node.node_id))
     }
 
     /// If the worker then fails to delete its orphans, its marker changes and stays.
-    fn is_clean(&self, survey: &Survey, worker: NodeId) -> bool {
-        survey.is_clean(worker)
+    fn is_clean(&self, inspection: &Inspection, worker: NodeId) -> bool {
+        inspection.is_clean(worker)
             || self.former_workers.contains(&worker)
             || self.evicted_workers.contains(&worker)
     }
@@ -93,17 +93,18 @@ impl OrphanCollector {
         }
     }
 
-    /// An incomplete `survey` cannot tell which cached files are dead. So the caches that may have
-    /// missed a deletion lose all unlisted ones, and an unreadable table blocks no erasure there.
+    /// An incomplete `inspection` cannot tell which cached files are dead. So the caches that may
+    /// have missed a deletion lose all unlisted ones, and an unreadable table blocks no erasure
+    /// there.
     pub async fn evict_unlisted_files(
         &mut self,
         context: &Context,
-        survey: &Survey,
+        inspection: &Inspection,
         requests: &mut DeletionRequests,
     ) -> Result<()> {
         let delay = context.config.maintenance_interval * INTERVALS_BEFORE_EVICTION;
         let eviction_time = self.next_eviction.take().unwrap_or_else(|| Instant::now() + delay);
-        if survey.is_complete() {
+        if inspection.is_complete() {
             return Ok(());
         }
         if Instant::now() < eviction_time {
@@ -113,49 +114,49 @@ impl OrphanCollector {
         // Without a store, the workers' files are the durable copies.
         if context.store.is_some() {
             let releases = requests.markers.iter().filter_map(|Marker { node, .. }| {
-                let mut files = survey.reports.get(&node.node_id)?.unlisted_files.clone();
-                files.retain(|file| !survey.live_files.contains_file(file.id));
+                let mut files = inspection.reports.get(&node.node_id)?.unlisted_files.clone();
+                files.retain(|file| !inspection.live_files.contains_file(file.id));
                 Some(ReleaseFiles { node_id: node.node_id, files })
             });
             let releases = send_releases(context, releases.collect()).await;
             requests.evicted_workers.extend(releases.iter().map(|release| release.node_id));
         }
         // A search node may be serving an unlisted segment that it could not load again.
-        let select_file_ids = |file_ids| survey.select_orphan_candidates(context, file_ids);
-        if let Some(record) = requests.caches.as_ref().filter(|_| !survey.may_omit_segments)
+        let select_file_ids = |file_ids| inspection.select_orphan_candidates(context, file_ids);
+        if let Some(record) = requests.caches.as_ref().filter(|_| !inspection.may_omit_segments)
             && list_offline_caches(context).await?.is_empty()
             && caches::sweep_caches(context, &select_file_ids).await?
         {
-            self.remove_record(context, survey, record.key, record.revision).await?;
+            self.remove_record(context, inspection, record.key, record.revision).await?;
         }
         Ok(())
     }
 
-    /// `has_advanced_map` is whether this round has stored the successor of the surveyed map.
+    /// `has_advanced_map` is whether this round has stored the successor of the inspected map.
     pub async fn delete_orphans(
         &mut self,
         context: &Context,
-        survey: &Survey,
+        inspection: &Inspection,
         requests: DeletionRequests,
         has_advanced_map: bool,
     ) -> Result<()> {
-        let mut unmarked_workers = Vec::from_iter(survey.foreign_files.keys().copied());
+        let mut unmarked_workers = Vec::from_iter(inspection.foreign_files.keys().copied());
         unmarked_workers
             .retain(|&id| requests.markers.iter().all(|marker| marker.node.node_id != id));
-        tombstone::write_markers(context, &survey.map, unmarked_workers).await?;
-        if survey.is_complete() {
-            self.sweep_orphans(context, survey, &requests).await?;
+        tombstone::write_markers(context, &inspection.map, unmarked_workers).await?;
+        if inspection.is_complete() {
+            self.sweep_orphans(context, inspection, &requests).await?;
         } else if let Some(record) = &requests.newer_files {
-            self.search_newer_files(context, survey, record).await?;
+            self.search_newer_files(context, inspection, record).await?;
         }
         for Marker { node, revision } in &requests.markers {
             let key = tombstone::get_marker_key(node.node_id);
             // Another controller may have written a marker for a move that it is about to complete. So a
             // clean worker's marker is removed only after the map has advanced, which fails that proposal.
-            if has_advanced_map && requests.is_clean(survey, node.node_id)
-                || tombstone::is_discarded(context, &survey.map, node.node_id)
+            if has_advanced_map && requests.is_clean(inspection, node.node_id)
+                || tombstone::is_discarded(context, &inspection.map, node.node_id)
             {
-                self.remove_record(context, survey, &key, *revision).await?;
+                self.remove_record(context, inspection, &key, *revision).await?;
             }
         }
         Ok(())
@@ -164,20 +165,20 @@ impl OrphanCollector {
     async fn sweep_orphans(
         &mut self,
         context: &Context,
-        survey: &Survey,
+        inspection: &Inspection,
         requests: &DeletionRequests,
     ) -> Result<()> {
         let is_periodic = Instant::now() >= self.next_store_sweep;
-        let select_orphan_ids = |file_ids| survey.select_orphan_ids(context, file_ids);
+        let select_orphan_ids = |file_ids| inspection.select_orphan_ids(context, file_ids);
         // `newer_files` stays while versions cannot be deleted, and must not make each round list the store.
         let is_requested = requests.orphans.is_some()
             || requests.newer_files.is_some() && requests.versions.is_none();
         match is_requested {
-            true => delete_all_orphans(context, survey).await?,
-            false => delete_found_orphans(context, survey, is_periodic).await?,
+            true => delete_all_orphans(context, inspection).await?,
+            false => delete_found_orphans(context, inspection, is_periodic).await?,
         }
         if let Some(record) = &requests.orphans {
-            self.remove_record(context, survey, record.key, record.revision).await?;
+            self.remove_record(context, inspection, record.key, record.revision).await?;
         }
         let mut are_versions_deleted = true;
         // If someone else has deleted a live file, its noncurrent version is the only copy.
@@ -188,7 +189,7 @@ impl OrphanCollector {
             are_versions_deleted = outcome.is_ok();
             match (outcome, &requests.versions) {
                 (Ok(()), Some(record)) => {
-                    self.remove_record(context, survey, record.key, record.revision).await?
+                    self.remove_record(context, inspection, record.key, record.revision).await?
                 }
                 (Err(error), None) => tombstone::record_remaining_versions(context, &error).await?,
                 (Ok(()), None) | (Err(_), Some(_)) => {}
@@ -196,14 +197,14 @@ impl OrphanCollector {
         }
         if let Some(record) = requests.newer_files.as_ref().filter(|_| are_versions_deleted) {
             if !is_requested {
-                delete_all_orphans(context, survey).await?;
+                delete_all_orphans(context, inspection).await?;
             }
-            self.remove_record(context, survey, record.key, record.revision).await?;
+            self.remove_record(context, inspection, record.key, record.revision).await?;
         }
         if let Some(record) = &requests.caches
             && caches::sweep_caches(context, &select_orphan_ids).await?
         {
-            self.remove_record(context, survey, record.key, record.revision).await?;
+            self.remove_record(context, inspection, record.key, record.revision).await?;
         }
         if is_periodic {
             self.next_store_sweep = Instant::now()
@@ -213,17 +214,18 @@ impl OrphanCollector {
     }
 
     /// Removes `record` if nothing could be from after a restored backup. It deletes no file, so an
-    /// incomplete `survey` suffices, and an unreadable table does not block the erasures of others.
+    /// incomplete `inspection` suffices, and an unreadable table does not block the erasures of
+    /// others.
     async fn search_newer_files(
         &mut self,
         context: &Context,
-        survey: &Survey,
+        inspection: &Inspection,
         record: &PendingRecord,
     ) -> Result<()> {
         if Instant::now() < self.next_newer_file_search {
             return Ok(());
         }
-        let outcome = may_have_newer_files(context, survey).await;
+        let outcome = may_have_newer_files(context, inspection).await;
         let outcome =
             outcome.inspect_err(|error| tracing::warn!(%error, "cannot search for newer files"));
         if outcome != Ok(false) {
@@ -231,9 +233,13 @@ impl OrphanCollector {
                 + context.config.maintenance_interval * INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES;
             return Ok(());
         }
-        tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
-            .await?;
-        self.remove_record(context, survey, record.key, record.revision).await
+        tombstone::write_markers(
+            context,
+            &inspection.map,
+            list_silent_workers(context, inspection),
+        )
+        .await?;
+        self.remove_record(context, inspection, record.key, record.revision).await
     }
 
     /// Removes a record whose sweep has succeeded. Ambiguous files take a second sweep, which deletes
@@ -241,12 +247,12 @@ impl OrphanCollector {
     async fn remove_record(
         &mut self,
         context: &Context,
-        survey: &Survey,
+        inspection: &Inspection,
         key: &str,
         revision: Revision,
     ) -> Result<()> {
         let is_second_sweep = self.swept_revisions.remove(key) == Some(revision);
-        if is_second_sweep || !survey.has_ambiguous_files.load(Ordering::Relaxed) {
+        if is_second_sweep || !inspection.has_ambiguous_files.load(Ordering::Relaxed) {
             return remove_key_if_unchanged(&context.catalog, key, revision).await;
         }
         self.swept_revisions.insert(key.to_owned(), revision);
@@ -256,8 +262,8 @@ impl OrphanCollector {
 }
 
 /// Returns whether a possible orphan's upload had not been closed before the cluster started.
-async fn may_have_newer_files(context: &Context, survey: &Survey) -> Result<bool> {
-    let reported_files = survey.reports.values().flat_map(|report| &report.unlisted_files);
+async fn may_have_newer_files(context: &Context, inspection: &Inspection) -> Result<bool> {
+    let reported_files = inspection.reports.values().flat_map(|report| &report.unlisted_files);
     let mut file_ids = Vec::from_iter(reported_files.map(|file| file.id));
     if let Some(store) = &context.store {
         file_ids.extend(store.list_files().await?.iter().map(|file| file.id));
@@ -272,24 +278,29 @@ async fn may_have_newer_files(context: &Context, survey: &Survey) -> Result<bool
     let coverage = read_start_coverage(&context.catalog).await?;
     // This catalog has committed the upload of an unreadable file, so no other history has.
     let committed_uploads: HashSet<_> =
-        survey.unreadable_files.iter().map(|file| file.file_id.upload_id()).collect();
+        inspection.unreadable_files.iter().map(|file| file.file_id.upload_id()).collect();
     file_ids.retain(|file_id| {
         !coverage.is_closed(file_id.upload_id())
             && !committed_uploads.contains(&file_id.upload_id())
     });
-    Ok(!survey.select_orphan_candidates(context, file_ids).await?.is_empty())
+    Ok(!inspection.select_orphan_candidates(context, file_ids).await?.is_empty())
 }
 
 /// Lists the store, and marks the workers whose orphans are unknown.
-async fn delete_all_orphans(context: &Context, survey: &Survey) -> Result<()> {
-    delete_found_orphans(context, survey, true).await?;
-    tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey)).await
+async fn delete_all_orphans(context: &Context, inspection: &Inspection) -> Result<()> {
+    delete_found_orphans(context, inspection, true).await?;
+    tombstone::write_markers(context, &inspection.map, list_silent_workers(context, inspection))
+        .await
 }
 
-async fn delete_found_orphans(context: &Context, survey: &Survey, lists_store: bool) -> Result<()> {
-    let mut orphans = survey.disk_orphans.clone();
+async fn delete_found_orphans(
+    context: &Context,
+    inspection: &Inspection,
+    lists_store: bool,
+) -> Result<()> {
+    let mut orphans = inspection.disk_orphans.clone();
     if let Some(store) = context.store.as_ref().filter(|_| lists_store) {
-        orphans.extend(survey.select_orphans(context, store.list_files().await?).await?);
+        orphans.extend(inspection.select_orphans(context, store.list_files().await?).await?);
     }
     if orphans.is_empty() {
         return Ok(());
@@ -312,11 +323,11 @@ async fn find_former_workers(context: &Context, markers: &[Marker]) -> HashSet<N
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// Lists the workers that may have orphans which the survey has not seen.
-fn list_silent_workers(context: &Context, survey: &Survey) -> Vec<NodeId> {
-    let groups_by_holder = survey.map.index_groups_by_holder();
+/// Lists the workers that may have orphans which the inspection has not seen.
+fn list_silent_workers(context: &Context, inspection: &Inspection) -> Vec<NodeId> {
+    let groups_by_holder = inspection.map.index_groups_by_holder();
     let has_files =
         |worker: &NodeId| context.store.is_some() || groups_by_holder.contains_key(worker);
-    let workers = survey.map.workers.keys().copied().filter(has_files);
-    workers.filter(|worker| !survey.reports.contains_key(worker)).collect()
+    let workers = inspection.map.workers.keys().copied().filter(has_files);
+    workers.filter(|worker| !inspection.reports.contains_key(worker)).collect()
 }

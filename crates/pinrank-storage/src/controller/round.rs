@@ -1,4 +1,4 @@
-//! A reconciliation round: survey the cluster, delete orphans, and advance the placement map.
+//! A reconciliation round: inspect the cluster, delete orphans, and advance the placement map.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep};
 
 use super::LiveFiles;
 use super::foreign_files::{RepairSources, list_repair_sources};
+use super::inspection::Inspection;
 use super::live_index::LiveIndex;
 use super::orphans::{DeletionRequests, OrphanCollector};
-use super::survey::Survey;
 use crate::context::Context;
 use crate::placement::{MoveInputs, PlacementMap, plan_moves};
 use crate::status::RoundReport;
@@ -91,20 +91,20 @@ impl Controller<'_> {
         let mut requests = DeletionRequests::read(context).await?;
         let store_damage = &context.controller.store_damage;
         let suspect_ranges = store_damage.take_ranges();
-        let survey =
-            Survey::collect(context, live_files, &mut self.live_index, &self.repair_sources);
-        let survey = Arc::new(survey.await?);
-        self.repair_sources = list_repair_sources(context, &survey);
-        self.log_unreadable_files(&survey);
-        let lost_workers = self.find_lost_workers(&survey.map);
-        let failed_workers = self.find_failed_workers(&survey);
+        let inspection =
+            Inspection::collect(context, live_files, &mut self.live_index, &self.repair_sources);
+        let inspection = Arc::new(inspection.await?);
+        self.repair_sources = list_repair_sources(context, &inspection);
+        self.log_unreadable_files(&inspection);
+        let lost_workers = self.find_lost_workers(&inspection.map);
+        let failed_workers = self.find_failed_workers(&inspection);
 
         // During a bulk load the committed bytes say little, and moves would wait for its uploads.
-        let uploads: HashSet<_> = survey.uploads.records.keys().copied().collect();
+        let uploads: HashSet<_> = inspection.uploads.records.keys().copied().collect();
         let can_rebalance = uploads.is_disjoint(&self.previous_uploads);
         self.previous_uploads = uploads;
         let threshold_bytes = can_rebalance.then_some(context.config.rebalance_threshold_bytes);
-        let (input, replica_count) = (survey.clone(), context.replica_count);
+        let (input, replica_count) = (inspection.clone(), context.replica_count);
         let (status, successor) = run_blocking(move || {
             let status = input.summarize_status(replica_count);
             Ok((status, plan_successor(&input, &lost_workers, &failed_workers, threshold_bytes)))
@@ -114,16 +114,16 @@ impl Controller<'_> {
             metrics::UNDER_REPLICATED_FILES.set(status.under_replicated_file_count as i64);
         }
 
-        self.orphan_collector.evict_unlisted_files(context, &survey, &mut requests).await?;
-        let has_changes = !successor.has_same_content(&survey.map);
+        self.orphan_collector.evict_unlisted_files(context, &inspection, &mut requests).await?;
+        let has_changes = !successor.has_same_content(&inspection.map);
         let mut has_advanced_map = false;
-        if has_changes || requests.has_resolvable_marker(&survey) {
+        if has_changes || requests.has_resolvable_marker(&inspection) {
             // Tombstones no longer reach a worker that leaves a group, so it is marked until a
             // later round has seen it delete the group's files.
             tombstone::write_markers(
                 context,
-                &survey.map,
-                list_removed_holders(context, &survey, &successor),
+                &inspection.map,
+                list_removed_holders(context, &inspection, &successor),
             )
             .await?;
             has_advanced_map = context.placement.propose_map(successor).await?;
@@ -131,34 +131,36 @@ impl Controller<'_> {
                 context.controller.request_round();
             }
         }
-        self.orphan_collector.delete_orphans(context, &survey, requests, has_advanced_map).await?;
+        self.orphan_collector
+            .delete_orphans(context, &inspection, requests, has_advanced_map)
+            .await?;
 
         let is_silent =
-            |node: &NodeInfo| node.roles.fetch && !survey.reports.contains_key(&node.id);
+            |node: &NodeInfo| node.roles.fetch && !inspection.reports.contains_key(&node.id);
         let has_pending_work = status.moving_group_count > 0
-            || !survey.is_complete()
-            || survey.foreign_files.keys().any(|worker| survey.reports[worker].is_writable)
-            || self.failure_times.keys().any(|&worker| !survey.map.is_draining(worker))
-            || survey.reports.values().any(|report| !report.missing_files.is_empty())
+            || !inspection.is_complete()
+            || inspection.foreign_files.keys().any(|worker| inspection.reports[worker].is_writable)
+            || self.failure_times.keys().any(|&worker| !inspection.map.is_draining(worker))
+            || inspection.reports.values().any(|report| !report.missing_files.is_empty())
             || context.config.store.has_worker_copies()
-                && (self.offline_times.keys().any(|&worker| !survey.map.is_draining(worker))
+                && (self.offline_times.keys().any(|&worker| !inspection.map.is_draining(worker))
                     || context.get_nodes().iter().any(is_silent));
         let report = RoundReport {
             replication: status,
-            unreadable_files: survey.unreadable_files.clone(),
+            unreadable_files: inspection.unreadable_files.clone(),
             damaged_file_ids: store_damage
-                .verify_ranges(context, suspect_ranges, &survey.live_files)
+                .verify_ranges(context, suspect_ranges, &inspection.live_files)
                 .await,
         };
-        Ok(RoundOutcome { report, has_pending_work, listing_duration: survey.listing_duration })
+        Ok(RoundOutcome { report, has_pending_work, listing_duration: inspection.listing_duration })
     }
 
     /// Logs the unreadable files that the previous round did not report.
-    fn log_unreadable_files(&self, survey: &Survey) {
+    fn log_unreadable_files(&self, inspection: &Inspection) {
         let last_round = self.context.controller.last_round.borrow();
         let logged_files =
             last_round.1.as_ref().map_or(&[][..], |(report, _)| &report.unreadable_files);
-        for UnreadableFile { table, file_id, error } in &survey.unreadable_files {
+        for UnreadableFile { table, file_id, error } in &inspection.unreadable_files {
             if !logged_files.iter().any(|file| file.file_id == *file_id) {
                 tracing::error!(table, %file_id, error, "a metadata file is unreadable");
             }
@@ -166,11 +168,11 @@ impl Controller<'_> {
     }
 
     /// Returns the online workers whose replicas have been unusable for the replacement delay.
-    fn find_failed_workers(&mut self, survey: &Survey) -> HashSet<NodeId> {
+    fn find_failed_workers(&mut self, inspection: &Inspection) -> HashSet<NodeId> {
         let (context, nodes) = (self.context, self.context.get_nodes());
         let workers = nodes.iter().filter(|node| node.roles.fetch && context.store.is_none());
         let is_failing =
-            |id: &NodeId| survey.reports.get(id).is_none_or(|report| !report.is_writable);
+            |id: &NodeId| inspection.reports.get(id).is_none_or(|report| !report.is_writable);
         let get_time = |id| self.failure_times.get(&id).copied().unwrap_or_else(Instant::now);
         self.failure_times =
             workers.map(|node| node.id).filter(is_failing).map(|id| (id, get_time(id))).collect();
@@ -208,16 +210,16 @@ impl Controller<'_> {
 }
 
 fn plan_successor(
-    survey: &Survey,
+    inspection: &Inspection,
     lost_workers: &HashSet<NodeId>,
     failed_workers: &HashSet<NodeId>,
     rebalance_threshold_bytes: Option<u64>,
 ) -> PlacementMap {
     let sum_bytes = |files: &[FileRef]| files.iter().map(|file| file.length).sum::<u64>();
-    let mut map = survey.map.create_successor();
-    survey.complete_moves(&mut map);
+    let mut map = inspection.map.create_successor();
+    inspection.complete_moves(&mut map);
     let mut inputs = MoveInputs {
-        group_bytes: survey
+        group_bytes: inspection
             .live_files
             .groups
             .iter()
@@ -231,12 +233,12 @@ fn plan_successor(
         if map.is_draining(worker) || inputs.lost_workers.contains(&worker) {
             inputs.leaving_workers.insert(worker);
             // A move that waits for a complete listing may have only its joiners' copies left.
-            if !survey.is_complete()
-                && survey.reports.get(&worker).is_some_and(|report| report.is_writable)
+            if !inspection.is_complete()
+                && inspection.reports.get(&worker).is_some_and(|report| report.is_writable)
             {
                 inputs.retained_joiners.insert(worker);
             }
-        } else if let Some(report) = survey.reports.get(&worker) {
+        } else if let Some(report) = inspection.reports.get(&worker) {
             let available_bytes =
                 report.usage.available_bytes.checked_sub(sum_bytes(&report.missing_files));
             let available_bytes = available_bytes.filter(|_| report.is_writable);
@@ -249,7 +251,7 @@ fn plan_successor(
     // A drained worker is never removed, because it would be admitted again when it returns.
     map.workers.retain(|worker, _| {
         !lost_workers.contains(worker)
-            || survey.map.is_draining(*worker)
+            || inspection.map.is_draining(*worker)
             || groups_by_holder.contains_key(worker)
     });
     map
@@ -258,11 +260,11 @@ fn plan_successor(
 /// Lists the workers that may keep files for which `successor` no longer makes them responsible.
 fn list_removed_holders(
     context: &Context,
-    survey: &Survey,
+    inspection: &Inspection,
     successor: &PlacementMap,
 ) -> Vec<NodeId> {
     let mut workers = BTreeSet::new();
-    for (group_id, group) in &survey.map.groups {
+    for (group_id, group) in &inspection.map.groups {
         let next_group = successor.groups.get(group_id);
         workers.extend(
             group
@@ -272,7 +274,7 @@ fn list_removed_holders(
     }
     if context.store.is_some() {
         workers.extend(
-            survey.map.workers.keys().filter(|worker| !successor.workers.contains_key(worker)),
+            inspection.map.workers.keys().filter(|worker| !successor.workers.contains_key(worker)),
         );
     }
     Vec::from_iter(workers)

@@ -67,7 +67,7 @@ impl ReplicatedFiles {
 
 /// The result of asking every holder once.
 #[derive(Default)]
-struct ReplicaSurvey {
+struct ReplicaInspection {
     /// The files with too few copies.
     incomplete_files: Vec<FileRef>,
     missing_copy_count: usize,
@@ -97,11 +97,11 @@ pub(crate) async fn confirm_replicas(
     let (mut unconfirmed_files, mut lost_workers) = (files.clone(), HashSet::new());
     let mut new_confirmation = Confirmation::new();
     loop {
-        let survey = survey_replicas(context, &unconfirmed_files, &lost_workers).await;
-        unconfirmed_files = survey.incomplete_files;
-        new_confirmation.workers.extend(survey.counted_workers);
+        let inspection = inspect_replicas(context, &unconfirmed_files, &lost_workers).await;
+        unconfirmed_files = inspection.incomplete_files;
+        new_confirmation.workers.extend(inspection.counted_workers);
         if new_confirmation.has_offline_worker(context) {
-            // An earlier survey may have confirmed a file with that worker's copy.
+            // An earlier inspection may have confirmed a file with that worker's copy.
             (unconfirmed_files, new_confirmation) = (files.clone(), Confirmation::new());
             least_missing_count = usize::MAX;
             continue;
@@ -114,9 +114,9 @@ pub(crate) async fn confirm_replicas(
             // The files may have been deleted, and the commit's comparison fails.
             return Ok(());
         }
-        if survey.missing_copy_count < least_missing_count {
+        if inspection.missing_copy_count < least_missing_count {
             (progress_time, least_missing_count) =
-                (replacement_time.max(Instant::now()), survey.missing_copy_count);
+                (replacement_time.max(Instant::now()), inspection.missing_copy_count);
         } else if progress_time.elapsed() >= PROGRESS_TIMEOUT {
             return Err(Error::unavailable(format!(
                 "uploaded file {} has fewer than {} replicas, and none was rebuilt in \
@@ -124,7 +124,7 @@ pub(crate) async fn confirm_replicas(
                 file.id, context.replica_count
             )));
         }
-        lost_workers = survey.failed_workers;
+        lost_workers = inspection.failed_workers;
         if Instant::now() < replacement_time {
             lost_workers.retain(|&worker| context.get_address(worker).is_none());
         }
@@ -136,11 +136,11 @@ pub(crate) async fn confirm_replicas(
 }
 
 /// Counts the copies of `files`. Each holder also starts to copy the files that it lacks.
-async fn survey_replicas(
+async fn inspect_replicas(
     context: &Context,
     files: &[FileRef],
     lost_workers: &HashSet<NodeId>,
-) -> ReplicaSurvey {
+) -> ReplicaInspection {
     let map = &context.placement.get_map();
     let mut files_by_holder = HashMap::<NodeId, Vec<FileRef>>::new();
     for file in files {
@@ -160,12 +160,13 @@ async fn survey_replicas(
         (node_id, reply)
     });
     let mut replies = calls.buffer_unordered(FAN_OUT_CONCURRENCY);
-    let (mut survey, mut copy_counts) = (ReplicaSurvey::default(), HashMap::<FileId, usize>::new());
+    let (mut inspection, mut copy_counts) =
+        (ReplicaInspection::default(), HashMap::<FileId, usize>::new());
     while let Some((node_id, reply)) = replies.next().await {
-        survey.failed_workers.extend(reply.is_err().then_some(node_id));
+        inspection.failed_workers.extend(reply.is_err().then_some(node_id));
         let file_ids = reply.unwrap_or_default();
         if !file_ids.is_empty() && context.get_address(node_id).is_some() {
-            survey.counted_workers.push(node_id);
+            inspection.counted_workers.push(node_id);
         }
         for file_id in file_ids {
             *copy_counts.entry(file_id).or_default() += 1;
@@ -174,11 +175,11 @@ async fn survey_replicas(
     for file in files {
         let copy_count = copy_counts.get(&file.id).copied().unwrap_or(0);
         if copy_count < context.replica_count {
-            survey.missing_copy_count += context.replica_count - copy_count;
-            survey.incomplete_files.push(*file);
+            inspection.missing_copy_count += context.replica_count - copy_count;
+            inspection.incomplete_files.push(*file);
         }
     }
-    survey
+    inspection
 }
 
 /// Starts moves of the groups of `files`. The files cannot change groups, because blob

@@ -214,13 +214,13 @@ impl UploadTicket {
     }
 
     /// Returns one comparison, which holds until the upload is committed or fenced.
-    pub fn compares(&self) -> Vec<Compare> {
+    pub fn list_compares(&self) -> Vec<Compare> {
         let (nonce, revision) = split_id(self.upload_id);
         vec![Compare::create_revision(get_key(nonce), revision)]
     }
 
     /// Returns the one or two operations that close the upload.
-    pub fn operations(&self) -> Vec<Operation> {
+    pub fn list_operations(&self) -> Vec<Operation> {
         let mut operations = create_tombstones(&self.discarded_files);
         operations.push(Operation::delete(get_key(split_id(self.upload_id).0)));
         operations
@@ -242,7 +242,7 @@ impl UploadTicket {
         context: &Context,
         has_unlisted_files: bool,
     ) -> Result<bool> {
-        let mut transaction = Transaction::new(self.compares(), self.operations());
+        let mut transaction = Transaction::new(self.list_compares(), self.list_operations());
         if has_unlisted_files {
             transaction.success.extend(create_abandonment_records(context, self.upload_id));
         }

@@ -52,7 +52,8 @@ impl FileTable {
         let puts = files
             .iter()
             .map(|file| Operation::put(format!("{LIVE_PREFIX}{}", file.id), encode_value(file)));
-        let transaction = Transaction::new(ticket.compares(), puts.chain(ticket.operations()));
+        let transaction =
+            Transaction::new(ticket.list_compares(), puts.chain(ticket.list_operations()));
         Ok(self.0.transact(transaction).await?.succeeded)
     }
 
@@ -349,8 +350,10 @@ impl Cluster {
         let put =
             Operation::put(format!("{PACK_LIST_PREFIX}{}", pack_list.id), encode_value(&pack_list));
         let ticket = upload.create_ticket();
-        let transaction =
-            Transaction::new(ticket.compares(), [ticket.operations(), vec![put]].concat());
+        let transaction = Transaction::new(
+            ticket.list_compares(),
+            [ticket.list_operations(), vec![put]].concat(),
+        );
         assert!(self.table.0.transact(transaction).await.unwrap().succeeded);
         (pack_list, packs)
     }

@@ -116,8 +116,8 @@ impl TableWriter {
             tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
         }
         let transaction = Transaction::new(
-            [creation.compares(), ticket.compares(), compares].concat(),
-            [creation.operations(), ticket.operations(), puts.into()].concat(),
+            [creation.list_compares(), ticket.list_compares(), compares].concat(),
+            [creation.list_operations(), ticket.list_operations(), puts.into()].concat(),
         );
         if tables.catalog().transact_idempotent(transaction).await?.succeeded {
             upload.mark_committed();

@@ -293,8 +293,8 @@ impl TableQueue {
                         "a log entry needed a file"
                     );
                 }
-                transaction.compares.extend(append.compares());
-                transaction.success.extend(append.operations());
+                transaction.compares.extend(append.list_compares());
+                transaction.success.extend(append.list_operations());
                 (Some(append), base.id.version + 1, 0)
             }
             // Writes that change nothing are ordered after the writes that created the head.

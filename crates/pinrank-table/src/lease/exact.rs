@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::hold::{Hold, Holder, LeaseTerms};
-use super::{LeaseApplicant, Pin, REVOKED_TOKEN_PREFIX, make_retryable};
+use super::{LeaseRequester, Pin, REVOKED_TOKEN_PREFIX, make_retryable};
 use crate::Tables;
 use crate::keys::format_lease_key;
 
@@ -84,10 +84,10 @@ impl Tables {
         self.grant_lease_to(None, pin, ttl).await
     }
 
-    /// Like [`Self::grant_lease`], for a lease that is subject to the limits of `applicant`.
+    /// Like [`Self::grant_lease`], for a lease that is subject to the limits of `requester`.
     pub async fn grant_lease_to(
         &self,
-        applicant: Option<LeaseApplicant>,
+        requester: Option<LeaseRequester>,
         pin: &Pin,
         ttl: Duration,
     ) -> Result<PinnedSnapshot> {
@@ -102,8 +102,8 @@ impl Tables {
         let (id, snapshot) = (LeaseId::generate(), pin.snapshot().id);
         let terms =
             LeaseTerms { id, ttl_seconds, granted_at_ms: self.clock().read_time_ms().await? };
-        let holder = match applicant {
-            Some(applicant) => self.create_holder(terms, applicant, pin).await?,
+        let holder = match requester {
+            Some(requester) => self.create_holder(terms, requester, pin).await?,
             None => Holder::Lease(terms),
         };
         let hold = Hold { snapshot, holder };

@@ -21,7 +21,7 @@ pub use self::exact::{MAX_LEASE_TTL, MIN_LEASE_TTL};
 pub(crate) use self::hold::Hold;
 #[cfg(test)]
 pub(crate) use self::hold::Holder;
-pub use self::owner::{LeaseApplicant, REVOKED_TOKEN_PREFIX};
+pub use self::owner::{LeaseRequester, REVOKED_TOKEN_PREFIX};
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, decode_first_version};
 use crate::Tables;

@@ -17,7 +17,7 @@ pub const REVOKED_TOKEN_PREFIX: &str = "tokens/revoked/";
 
 /// Who requests a lease.
 #[derive(Clone, Copy, Debug)]
-pub struct LeaseApplicant {
+pub struct LeaseRequester {
     /// The token of the request. Revoking it ends the lease.
     pub token_id: TokenId,
     /// Whether the lease belongs to one read, rather than to the token's holder.
@@ -28,7 +28,7 @@ pub struct LeaseApplicant {
     pub token_expiry: Option<SystemTime>,
 }
 
-/// The stored form of a [`LeaseApplicant`].
+/// The stored form of a [`LeaseRequester`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseOwner {
     pub token_id: TokenId,
@@ -82,10 +82,10 @@ impl Tables {
     pub(super) async fn create_holder(
         &self,
         terms: LeaseTerms,
-        applicant: LeaseApplicant,
+        requester: LeaseRequester,
         pin: &Pin,
     ) -> Result<Holder> {
-        let LeaseApplicant { token_id, is_server_held, max_age, token_expiry } = applicant;
+        let LeaseRequester { token_id, is_server_held, max_age, token_expiry } = requester;
         let now_ms = terms.granted_at_ms;
         let mut deadline_ms = max_age.map(|age| now_ms.saturating_add(age.as_millis() as u64));
         if let Some(deadline_ms) = &mut deadline_ms

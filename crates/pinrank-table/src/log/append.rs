@@ -23,12 +23,12 @@ pub struct PreparedAppend {
 
 impl PreparedAppend {
     /// Returns at most 2 conditions, which hold while the base version is the head.
-    pub fn compares(&self) -> Vec<Compare> {
+    pub fn list_compares(&self) -> Vec<Compare> {
         self.transaction.compares.clone()
     }
 
     /// Returns at most 6 operations, which make [`Self::snapshot`] the head.
-    pub fn operations(&self) -> Vec<Operation> {
+    pub fn list_operations(&self) -> Vec<Operation> {
         self.transaction.success.clone()
     }
 

@@ -73,8 +73,8 @@ impl PayloadUpload {
     /// Makes `transaction` commit the upload.
     pub fn attach_ticket(&self, mut transaction: Transaction) -> Transaction {
         if let Some(ticket) = self.create_ticket() {
-            transaction.compares.extend(ticket.compares());
-            transaction.success.extend(ticket.operations());
+            transaction.compares.extend(ticket.list_compares());
+            transaction.success.extend(ticket.list_operations());
         }
         transaction
     }

@@ -8,7 +8,7 @@ use pinrank_core::{LeaseId, Result, TokenId};
 
 use super::fixture::*;
 use crate::SnapshotSelector::{Latest, Lease, Version};
-use crate::{LeaseApplicant, MIN_LEASE_TTL, REVOKED_TOKEN_PREFIX, Tables};
+use crate::{LeaseRequester, MIN_LEASE_TTL, REVOKED_TOKEN_PREFIX, Tables};
 
 pub(super) async fn lease_head(node: &Tables, ttl: Duration) -> Result<LeaseId> {
     Ok(node.grant_lease(&node.pin(TABLE, Latest).await?, ttl).await?.lease)
@@ -120,27 +120,28 @@ async fn delayed_grant_or_renewal_does_not_revive_a_released_lease() -> Result<(
     Ok(())
 }
 
-pub(super) fn create_applicant(
+pub(super) fn create_lease_requester(
     token_id: TokenId,
     max_age_seconds: Option<u64>,
-) -> Option<LeaseApplicant> {
+) -> Option<LeaseRequester> {
     let max_age = max_age_seconds.map(Duration::from_secs);
-    Some(LeaseApplicant { token_id, is_server_held: false, max_age, token_expiry: None })
+    Some(LeaseRequester { token_id, is_server_held: false, max_age, token_expiry: None })
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_renewal_or_later_lease_holds_a_version_past_the_maximum_age() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     let (node, other_node) = (&cluster.node, cluster.start_node());
-    let (applicant, ttl) = (create_applicant(TokenId([1; 8]), Some(100)), Duration::from_secs(60));
-    let first = node.grant_lease_to(applicant, &node.pin(TABLE, Latest).await?, ttl).await?;
+    let (requester, ttl) =
+        (create_lease_requester(TokenId([1; 8]), Some(100)), Duration::from_secs(60));
+    let first = node.grant_lease_to(requester, &node.pin(TABLE, Latest).await?, ttl).await?;
     sleep_seconds(50).await;
     other_node.renew_lease(first.lease).await?;
     cluster.append_segment(1).await?;
     let mut leases = vec![first.lease];
     for selector in [Version(first.version), Lease(first.lease)] {
         let pin = node.pin(TABLE, selector).await?;
-        leases.push(node.grant_lease_to(applicant, &pin, ttl).await?.lease);
+        leases.push(node.grant_lease_to(requester, &pin, ttl).await?.lease);
     }
     sleep_seconds(45).await;
     for &lease in &leases {
@@ -159,13 +160,13 @@ async fn a_revoked_token_loses_its_leases_and_gets_no_new_one() -> Result<()> {
     let (pin, ttl) = (node.pin(TABLE, Latest).await?, Duration::from_secs(60));
     let [revoked, other_token] = [1, 2].map(|byte| TokenId([byte; 8]));
     for (token_id, is_server_held) in [(revoked, false), (revoked, true), (other_token, true)] {
-        let applicant =
-            LeaseApplicant { token_id, is_server_held, max_age: None, token_expiry: None };
-        node.grant_lease_to(Some(applicant), &pin, ttl).await?;
+        let requester =
+            LeaseRequester { token_id, is_server_held, max_age: None, token_expiry: None };
+        node.grant_lease_to(Some(requester), &pin, ttl).await?;
     }
     node.catalog().put(&format!("{REVOKED_TOKEN_PREFIX}{revoked}"), "").await?;
     node.release_token_leases(revoked).await?;
-    let outcome = node.grant_lease_to(create_applicant(revoked, None), &pin, ttl).await;
+    let outcome = node.grant_lease_to(create_lease_requester(revoked, None), &pin, ttl).await;
     assert_error_code(outcome, Unauthenticated);
     let leases = node.list_leases(TABLE, None).await?;
     assert_eq!(Vec::from_iter(leases.iter().map(|lease| lease.token_id)), [Some(other_token)]);
@@ -178,7 +179,7 @@ async fn token_owns_only_the_leases_that_it_pinned() -> Result<()> {
     let [owner, other_token] = [1, 2].map(|byte| TokenId([byte; 8]));
     let pin = node.pin(TABLE, Latest).await?;
     let owned_lease =
-        node.grant_lease_to(create_applicant(owner, None), &pin, MIN_LEASE_TTL).await?.lease;
+        node.grant_lease_to(create_lease_requester(owner, None), &pin, MIN_LEASE_TTL).await?.lease;
     let server_lease = lease_head(&node, MIN_LEASE_TTL).await?;
     node.check_lease_owner(owned_lease, Some(owner)).await?;
     assert_error_code(

@@ -52,7 +52,7 @@ impl Cluster {
             TableSchema::new(&Schema::new(fields), "id", "vector", None, Metric::Dot, &[])?;
         let entry = LogEntry { schema: Some(Arc::new(schema)), ..LogEntry::new("create") };
         let prepared = self.node.prepare_create(name, retention, entry).await?;
-        let transaction = Transaction::new(prepared.compares(), prepared.operations());
+        let transaction = Transaction::new(prepared.list_compares(), prepared.list_operations());
         Ok(self.node.catalog().transact(transaction).await?.succeeded)
     }
 
@@ -186,11 +186,12 @@ impl Draft {
     /// A failed comparison is `CONFLICT`.
     pub async fn commit(self) -> Result<Arc<Snapshot>> {
         let prepared = self.node.prepare_append(TABLE, &self.base, self.entry).await?;
-        let mut transaction = Transaction::new(prepared.compares(), prepared.operations());
+        let mut transaction =
+            Transaction::new(prepared.list_compares(), prepared.list_operations());
         transaction.compares.extend(self.guard);
         if let Some(ticket) = self.upload.as_ref().map(Upload::create_ticket) {
-            transaction.compares.extend(ticket.compares());
-            transaction.success.extend(ticket.operations());
+            transaction.compares.extend(ticket.list_compares());
+            transaction.success.extend(ticket.list_operations());
         }
         if !self.node.catalog().transact(transaction).await?.succeeded {
             return Err(Error::conflict("a comparison of the commit failed"));

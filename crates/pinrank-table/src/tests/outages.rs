@@ -8,7 +8,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{Result, TokenId};
 use pinrank_storage::Storage;
 
-use super::expiry::{create_applicant, lease_head};
+use super::expiry::{create_lease_requester, lease_head};
 use super::fixture::*;
 use crate::SnapshotSelector::{Latest, Lease, Version};
 use crate::Tables;
@@ -86,9 +86,10 @@ async fn refusal_of_writes_does_not_count_toward_the_ttl() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn restart_does_not_extend_a_lease_past_its_maximum_age() -> Result<()> {
     let mut cluster = Cluster::start(HEAD_ONLY).await?;
-    let (applicant, ttl) = (create_applicant(TokenId([1; 8]), Some(40)), Duration::from_secs(40));
+    let (requester, ttl) =
+        (create_lease_requester(TokenId([1; 8]), Some(40)), Duration::from_secs(40));
     let pin = cluster.node.pin(TABLE, Latest).await?;
-    let lease = cluster.node.grant_lease_to(applicant, &pin, ttl).await?.lease;
+    let lease = cluster.node.grant_lease_to(requester, &pin, ttl).await?.lease;
     drop(pin);
     sleep_seconds(25).await;
     cluster = Cluster::open(cluster.node.catalog().clone()).await?;
@@ -115,17 +116,17 @@ async fn restart_does_not_extend_a_lease_past_its_ttl() {
 async fn shared_lease_does_not_lift_the_maximum_age() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     let (node, ttl) = (&cluster.node, Duration::from_secs(300));
-    let applicant = create_applicant(TokenId([1; 8]), Some(10));
+    let requester = create_lease_requester(TokenId([1; 8]), Some(10));
     let pin = node.pin(TABLE, Latest).await?;
     node.share_lease(&pin, ttl).await?;
-    node.grant_lease_to(applicant, &pin, ttl).await?;
+    node.grant_lease_to(requester, &pin, ttl).await?;
     cluster.append_segment(1).await?;
     sleep_seconds(15).await;
     let pin = node.pin(TABLE, Version(1)).await?;
-    assert_error_code(node.grant_lease_to(applicant, &pin, ttl).await, SnapshotExpired);
+    assert_error_code(node.grant_lease_to(requester, &pin, ttl).await, SnapshotExpired);
 
     node.create_tag(TABLE, "kept", Some(1)).await?;
-    node.grant_lease_to(applicant, &pin, ttl).await.map(drop)
+    node.grant_lease_to(requester, &pin, ttl).await.map(drop)
 }
 
 #[tokio::test(start_paused = true)]

@@ -185,7 +185,7 @@ async fn measure_takedowns_by_segment_count() {
         let append = cluster.tables.prepare_append(TABLE, &head, entry).await.unwrap();
         cluster
             .catalog
-            .transact(Transaction::new(append.compares(), append.operations()))
+            .transact(Transaction::new(append.list_compares(), append.list_operations()))
             .await
             .unwrap();
         cluster.tables.publish(append);

@@ -173,8 +173,8 @@ async fn stored_row_above_the_segment_limit_is_rewritten_alone() {
     let added_segments = vec![write_segment(&upload, &head.schema, vec![rows], &[]).await.unwrap()];
     let entry = LogEntry { added_segments, ..LogEntry::new("upsert") };
     let append = cluster.tables.prepare_append(TABLE, &head, entry).await.unwrap();
-    let operations = [append.operations(), upload.create_ticket().operations()].concat();
-    cluster.catalog.transact(Transaction::new(append.compares(), operations)).await.unwrap();
+    let operations = [append.list_operations(), upload.create_ticket().list_operations()].concat();
+    cluster.catalog.transact(Transaction::new(append.list_compares(), operations)).await.unwrap();
     upload.mark_committed();
 
     node.commit(Write::Delete(select_ids([0]))).await;

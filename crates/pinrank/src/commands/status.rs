@@ -18,7 +18,7 @@ use super::connection::CommonOptions;
 use super::output::print_result;
 use crate::process::ExitStatus;
 
-/// Each status call contacts every node and makes the controller survey every disk.
+/// Each status call contacts every node and makes the controller inspect every disk.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const DEGRADED_EXIT_STATUS: u8 = 3;

@@ -187,10 +187,10 @@ impl Coordinator {
         pin: &Pin,
         ttl: Duration,
     ) -> Result<(LeaseId, LeaseGuard)> {
-        let applicant = self.create_applicant(caller, true);
+        let requester = self.create_lease_requester(caller, true);
         let (tables, pin) = (self.context.tables.clone(), pin.clone());
         let grant = tokio::spawn(async move {
-            let lease = tables.grant_lease_to(Some(applicant), &pin, ttl).await?.lease;
+            let lease = tables.grant_lease_to(Some(requester), &pin, ttl).await?.lease;
             Ok((lease, LeaseGuard::new(&tables, Some(lease))))
         });
         grant.await.map_err(Error::internal)?

@@ -342,12 +342,12 @@ impl Change {
 
     /// Returns the conditions that hold while the write's uploads are open.
     pub fn list_upload_compares(&self) -> Vec<Compare> {
-        self.list_tickets().iter().flat_map(UploadTicket::compares).collect()
+        self.list_tickets().iter().flat_map(UploadTicket::list_compares).collect()
     }
 
     /// Returns the operations that close the write's uploads.
     pub fn list_upload_operations(&self) -> Vec<Operation> {
-        self.list_tickets().iter().flat_map(UploadTicket::operations).collect()
+        self.list_tickets().iter().flat_map(UploadTicket::list_operations).collect()
     }
 
     /// Confirms the replicas of the write's uploads, unless that was done within `max_age`.

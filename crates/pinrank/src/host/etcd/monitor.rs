@@ -149,15 +149,15 @@ impl LocalMember {
 
     async fn check_recovery_need(&self, launch: &Launch, may_be_replaying: bool) -> bool {
         let hosts = self.get_hosts();
-        let (mut members, survey) = tokio::join!(
+        let (mut members, inspection) = tokio::join!(
             self.peer_port.list_members(&self.peer_url),
             self.peer_port.collect_reports(hosts.list_other_urls())
         );
-        if !survey.failures.is_empty() {
-            self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
+        if !inspection.failures.is_empty() {
+            self.log_progress(format!("etcd has no quorum: {}", inspection.failures.join("; ")));
         }
         if may_be_replaying && let Some(url) = &launch.newest_url {
-            return is_recovery_needed(url, launch.newest_members.as_deref(), &survey.reports);
+            return is_recovery_needed(url, launch.newest_members.as_deref(), &inspection.reports);
         }
         // The local membership may be outdated until this member votes or a leader changes it.
         let has_changed = members.as_ref().is_ok_and(|members| {
@@ -169,7 +169,7 @@ impl LocalMember {
             members = self.peer_port.list_members(url).await;
         }
         let reference_url = newest_url.unwrap_or(&self.peer_url);
-        is_recovery_needed(reference_url, members.ok().as_deref(), &survey.reports)
+        is_recovery_needed(reference_url, members.ok().as_deref(), &inspection.reports)
     }
 
     /// A recovery can resume a member that had reserved its removal, which blocks other rejoins.

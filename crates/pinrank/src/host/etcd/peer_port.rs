@@ -42,7 +42,7 @@ pub struct PeerPort {
 
 /// The answers of the other hosts.
 #[derive(Default)]
-pub struct Survey {
+pub struct Inspection {
     pub reports: BTreeMap<PeerUrl, Report>,
     /// Says for each other host why it has no report.
     pub failures: Vec<String>,
@@ -98,19 +98,19 @@ impl PeerPort {
         }
     }
 
-    pub async fn collect_reports(&self, urls: impl Iterator<Item = &PeerUrl>) -> Survey {
+    pub async fn collect_reports(&self, urls: impl Iterator<Item = &PeerUrl>) -> Inspection {
         let requests = urls.map(async |url| (url, self.get_json(url, REPORT_PATH).await));
-        let mut survey = Survey::default();
+        let mut inspection = Inspection::default();
         for (url, result) in join_all(requests).await {
             match result {
-                Ok(report) => drop(survey.reports.insert(url.clone(), report)),
+                Ok(report) => drop(inspection.reports.insert(url.clone(), report)),
                 Err(error) if error.downcast_ref().is_some_and(reqwest::Error::is_status) => {
-                    survey.failures.push(format!("{url}: etcd is running"));
+                    inspection.failures.push(format!("{url}: etcd is running"));
                 }
-                Err(error) => survey.failures.push(format!("{url}: {}", error.root_cause())),
+                Err(error) => inspection.failures.push(format!("{url}: {}", error.root_cause())),
             }
         }
-        survey
+        inspection
     }
 
     /// Returns the membership that the running member at `url` has applied. It needs no quorum.

@@ -171,17 +171,18 @@ impl LocalMember {
     ) -> Permission {
         loop {
             let hosts = self.get_hosts();
-            let (quorum, mut survey) = tokio::join!(
+            let (quorum, mut inspection) = tokio::join!(
                 self.find_quorum(),
                 self.peer_port.collect_reports(hosts.list_other_urls())
             );
             if let Some(database) = &database {
-                let others = survey.reports.values().filter_map(|report| report.database.as_ref());
+                let others =
+                    inspection.reports.values().filter_map(|report| report.database.as_ref());
                 let summary = database.summarize(others.map(|other| other.range));
                 report.send_modify(|report| report.database = Some(summary));
             }
-            survey.reports.insert(self.peer_url.clone(), report.borrow().clone());
-            if quorum.is_none() && is_proven_damaged(&self.peer_url, &survey.reports) {
+            inspection.reports.insert(self.peer_url.clone(), report.borrow().clone());
+            if quorum.is_none() && is_proven_damaged(&self.peer_url, &inspection.reports) {
                 tracing::warn!(
                     "ignoring the etcd log and database: it has a damaged record, and differs from \
                      a database that has none"
@@ -197,7 +198,7 @@ impl LocalMember {
                 host_urls: &hosts.urls,
                 lost_urls: &lost_urls,
                 quorum: quorum.as_ref().map(|(_, state)| *state),
-                reports: &survey.reports,
+                reports: &inspection.reports,
             });
             match decision {
                 StartDecision::Rejoin => {
@@ -217,14 +218,14 @@ impl LocalMember {
                 StartDecision::Recover(plan) => {
                     report.send_modify(|report| report.is_starting = true);
                     let _ = timeout(PLAN_ANNOUNCEMENT_TIMEOUT, self.announce_plan(&plan)).await;
-                    let reports = survey.reports.into_iter();
+                    let reports = inspection.reports.into_iter();
                     let memberships =
                         reports.filter_map(|(url, report)| Some((url, report.log?.members)));
                     return Permission::Recovery(plan, memberships.collect());
                 }
                 StartDecision::Wait(blocker) => {
                     let causes =
-                        std::iter::once(blocker.to_string()).chain(survey.failures).join("; ");
+                        std::iter::once(blocker.to_string()).chain(inspection.failures).join("; ");
                     self.log_progress(format!("waiting for a quorum of etcd: {causes}"));
                 }
             }

@@ -52,7 +52,7 @@ struct Host {
     /// Set while the supervisor runs and its member does not.
     report: Option<Report>,
     /// The reports that it has collected, each at another time.
-    survey: BTreeMap<PeerUrl, Report>,
+    inspection: BTreeMap<PeerUrl, Report>,
     /// The host with the newest log, from the start of a recovery until this member votes.
     newest_index: Option<usize>,
     initial_members: Vec<Member>,
@@ -276,7 +276,7 @@ impl Simulation {
                     (self.random.random(), self.hosts[index].has_bootstrap_marker);
                 let report = Report { nonce, log, is_bootstrap, ..Report::default() };
                 self.hosts[index].report = Some(report);
-                self.hosts[index].survey.clear();
+                self.hosts[index].inspection.clear();
                 self.publish_digests(index);
             }
             return;
@@ -284,12 +284,12 @@ impl Simulation {
         if let Some(plan) = report.accepted_plan.as_ref().filter(|_| report.is_starting) {
             return self.follow_plan(index, plan);
         }
-        // A survey is not atomic: some of its answers are older than others.
+        // An inspection is not atomic: some of its answers are older than others.
         for peer in 0..self.hosts.len() {
             if peer == index || self.random.random_bool(0.7) {
                 let report = self.fetch_report(index, peer);
-                self.hosts[index].survey.remove(&self.urls[peer]);
-                self.hosts[index].survey.extend(report);
+                self.hosts[index].inspection.remove(&self.urls[peer]);
+                self.hosts[index].inspection.extend(report);
             }
         }
         let leader = self.find_leader(index);
@@ -299,7 +299,7 @@ impl Simulation {
         if self.rule == Rule::BootstrapAlone
             && report.is_bootstrap
             && leader.is_none()
-            && self.hosts[index].survey.values().all(Report::is_blank)
+            && self.hosts[index].inspection.values().all(Report::is_blank)
         {
             return self.start_member(index, Some(index as u64));
         }
@@ -313,7 +313,7 @@ impl Simulation {
             host_urls: &self.urls,
             lost_urls: &[],
             quorum: leader.map(get_state),
-            reports: &self.hosts[index].survey,
+            reports: &self.hosts[index].inspection,
         });
         let report = self.hosts[index].report.as_mut().unwrap();
         match decision {
@@ -333,16 +333,16 @@ impl Simulation {
     }
 
     fn publish_digests(&mut self, index: usize) {
-        // Without digests a plan needs one survey less, which the regression seeds depend on.
+        // Without digests a plan needs one inspection less, which the regression seeds depend on.
         if self.disk_faults == DiskFaults::OldOrEmpty || self.rule == Rule::IgnoreDatabases {
             return;
         }
-        let Host { report: Some(report), survey, .. } = &mut self.hosts[index] else { return };
+        let Host { report: Some(report), inspection, .. } = &mut self.hosts[index] else { return };
         let get_range = |report: &Report| Some(report.database.as_ref()?.range);
-        let ranges = Vec::from_iter(survey.values().filter_map(get_range));
+        let ranges = Vec::from_iter(inspection.values().filter_map(get_range));
         let disk = self.raft.replicas[index].disk.as_ref();
         report.database = disk.map(|disk| disk.summarize_database(&ranges));
-        survey.insert(self.urls[index].clone(), report.clone());
+        inspection.insert(self.urls[index].clone(), report.clone());
     }
 
     fn follow_plan(&mut self, index: usize, plan: &RecoveryPlan) {

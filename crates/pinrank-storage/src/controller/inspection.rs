@@ -1,4 +1,4 @@
-//! The evidence of one round: the open uploads, the live files and every worker's disk.
+//! What one round has inspected: the open uploads, the live files and every worker's disk.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ const RECONCILE_TIMEOUT: Duration = Duration::from_millis(1500);
 const RECONCILE_TIMEOUT_PER_FILE: Duration = Duration::from_micros(20);
 const MAX_UNAVAILABLE_FILE_IDS: usize = 16;
 
-pub(super) struct Survey {
+pub(super) struct Inspection {
     pub uploads: UploadListing,
     /// Every upload from before this epoch was closed before the live files were listed. A group
     /// that has been moving since this epoch therefore gains no file that the listing lacks.
@@ -49,13 +49,13 @@ pub(super) struct Survey {
     pub foreign_files: HashMap<NodeId, Vec<FileRef>>,
     has_rollback: bool,
     /// Whether a file was seen that may belong to a new upload or to an abandoned history. The next
-    /// survey can tell.
+    /// inspection can tell.
     pub has_ambiguous_files: AtomicBool,
 }
 
-impl Survey {
+impl Inspection {
     /// The order of the reads is essential: the epoch, then the uploads, then the live files.
-    /// `index` is that of the previous survey, and is updated.
+    /// `index` is that of the previous inspection, and is updated.
     pub async fn collect(
         context: &Context,
         source: &dyn LiveFiles,
@@ -74,7 +74,7 @@ impl Survey {
         LiveIndex::update(index, file_lists.clone()).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
-        let mut survey = Self {
+        let mut inspection = Self {
             uploads,
             drained_epoch,
             live_files: index.clone(),
@@ -90,13 +90,13 @@ impl Survey {
             has_rollback,
             has_ambiguous_files: AtomicBool::new(false),
         };
-        survey.reports = survey.reconcile_workers(context, repair_sources).await;
-        if !survey.is_complete() {
-            survey.include_undecided_files(context, index, file_lists, repair_sources).await?;
+        inspection.reports = inspection.reconcile_workers(context, repair_sources).await;
+        if !inspection.is_complete() {
+            inspection.include_undecided_files(context, index, file_lists, repair_sources).await?;
         }
-        survey.classify_unlisted_files(context).await?;
-        foreign_files::release_files(context, &mut survey).await;
-        Ok(survey)
+        inspection.classify_unlisted_files(context).await?;
+        foreign_files::release_files(context, &mut inspection).await;
+        Ok(inspection)
     }
 
     /// Returns whether the listing has every live file.
@@ -230,7 +230,7 @@ impl Survey {
     }
 
     /// Completes the moves whose joiners hold every file that the group can ever contain, and
-    /// removes such groups if they are empty. `map` is a successor of the surveyed map.
+    /// removes such groups if they are empty. `map` is a successor of the inspected map.
     pub fn complete_moves(&self, map: &mut PlacementMap) {
         let incomplete_replicas: HashSet<(NodeId, GroupId)> =
             self.iter_missing_files().map(|(worker, file)| (worker, file.group)).collect();
