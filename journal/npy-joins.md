@@ -49,5 +49,5 @@ Layouts that 0.2.0 joined and that need a manifest: counting from 0 beside count
 
 ## Tests
 
-`python/tests/test_import_shards.py`. Its property test draws names, row counts, missing shards and the order of arguments. An input must be joined
+`python/tests/imports/test_import_shards.py`. Its property test draws names, row counts, missing shards and the order of arguments. An input must be joined
 rightly or refused, and a complete one that is refused must load with a manifest. Release 0.2.0 stores wrong vectors for 12 of its 60 seeds.

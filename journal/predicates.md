@@ -49,7 +49,7 @@ exceed its own type's precision, so decimals are validated even when no cast is 
 HTTP and the command line each configured Arrow's JSON writer, and updates had their own reader. They
 disagreed on binary values and durations. Arrow also writes NaN as null and a distant date as the text of an
 error, and refuses a map with integer keys. One module now holds both directions, and
-`python/tests/test_round_trips.py` sends seeded values of 80 column types through every path.
+`python/tests/writes/test_round_trips.py` sends seeded values of 80 column types through every path.
 
 | Problem | Options | Choice |
 | --- | --- | --- |

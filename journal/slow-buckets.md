@@ -11,4 +11,4 @@ after 15 s of silence and repeats it whole, so a request whose downloads took lo
 | Both | Chosen. A reply takes 4 s plus one download, and the blobs that were not started get a retryable error |
 
 The first heartbeat is sent after 10 s, because a failover needs up to 8 s of silence.
-`python/tests/test_slow_bucket.py` has a case for each mechanism.
+`python/tests/storage/test_slow_bucket.py` has a case for each mechanism.

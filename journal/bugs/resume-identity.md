@@ -16,7 +16,7 @@ last. A resume that must not replace rows looks up the IDs of each new chunk; an
 that lookup, because its rows may be its own. A final refusal of an unconfirmed chunk discards its request ID, which the
 cluster would refuse for an hour.
 
-**Tests.** `python/tests/test_import_resume.py`, and `test_unconfirmed_chunk_with_a_vanished_object_is_applied_once`.
+**Tests.** `python/tests/imports/test_import_resume.py`, and `test_unconfirmed_chunk_with_a_vanished_object_is_applied_once`.
 
 **Cost.** An import reads its input once more, to hash it. I first matched moved files by size and name, which misses a
 renamed copy and confuses shards of equal size.

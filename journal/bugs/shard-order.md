@@ -9,7 +9,7 @@ differ in a hash were never sorted by number.
 **Fix.** The first pass checks the expanded lists of matrices and of joined files. Shards with IDs may have any order if
 each meets the matrix of its own number. Two sides that span the same numbers with different gaps are refused.
 
-**Tests.** The first five of `python/tests/test_import_paths.py`.
+**Tests.** The first five of `python/tests/imports/test_import_paths.py`.
 
 Sorting the arguments was rejected: it would silently override an order that the user chose.
 

@@ -13,7 +13,7 @@ the first one searched the footer's statistics.
 schema. It stores the takedowns before the first row group. The import reinterprets `date64` values, also those of
 format 2, exempts exports from both checks, and searches no footer or column index.
 
-**Tests.** `python/tests/test_import_backups.py`, `test_export_round_trips`,
+**Tests.** `python/tests/imports/test_import_backups.py`, `test_export_round_trips`,
 `test_values_in_a_footer_are_no_boundary_of_concatenated_files`, and the fixtures of formats 2 and 3.
 
 **Cost.** An export scans its columns in seconds twice. Earlier releases refuse format 3.

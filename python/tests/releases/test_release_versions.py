@@ -2,12 +2,11 @@
 
 import re
 from importlib.metadata import version
-from pathlib import Path
 
 import pytest
 from packaging.version import Version
 
-REPOSITORY_ROOT = Path(__file__).parents[2]
+from support.cluster import REPOSITORY_ROOT
 
 
 def test_nodes_report_the_newest_release_of_the_changelog(client):
