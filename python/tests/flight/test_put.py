@@ -152,6 +152,13 @@ def test_repeated_request_id_returns_the_first_acknowledgment(stock_clients, pho
         assert_rows_equal(read_table(stock_client, photos), PHOTOS[:99])
 
 
+def test_chosen_request_id_with_the_generated_prefix_is_compared(stock_clients, photos):
+    options = {"table": photos, "request_id": "pinrank-call/mine"}
+    stock_clients[0].call_action("take_down", ids=[1], **options)
+    with expect_error("ALREADY_EXISTS", "different write"):
+        stock_clients[0].call_action("take_down", ids=[2], **options)
+
+
 def test_acknowledgments_give_the_order_of_concurrent_writes(stock_clients, photos):
     def write_caption(index):
         row = replace_column(PHOTOS[:1], "caption", [str(index)])

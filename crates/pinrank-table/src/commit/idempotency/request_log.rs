@@ -56,9 +56,11 @@ impl RequestId {
         Ok(Self(text))
     }
 
-    /// Returns whether only the attempts of one call have this ID.
+    /// Returns whether only the attempts of one call have this ID. An ID that a user has chosen can
+    /// have the prefix too, but no random ID after it.
     pub fn is_generated(&self) -> bool {
-        self.0.starts_with(GENERATED_REQUEST_ID_PREFIX)
+        let suffix = self.0.strip_prefix(GENERATED_REQUEST_ID_PREFIX).unwrap_or_default();
+        suffix.split('/').next().is_some_and(|id| id.parse::<CommitId>().is_ok())
     }
 
     /// Returns whether the `pinrank import` of release 0.2.0 drew this ID at random.
