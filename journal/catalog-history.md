@@ -106,5 +106,21 @@ listing, and a waiting coordinator rewrites its key at each poll. Only coordinat
 rollback waits for nobody. The override's ID is derived from the coordinators' registrations, which every start rewrites, so an option that is
 left in a unit file does not cover the next start.
 
-What remains is assumed: the catalog's files are not rolled back while every coordinator with newer evidence is unknown to that copy, or is
-declared lost. Two fault tests had restarted the nodes of a stopped cluster one at a time, each after the previous one served. They start them together.
+### What the reviews found
+
+Two independent models read and tested the first version.
+
+| Finding | Outcome |
+| --- | --- |
+| Any node at a coordinator's address counted as that coordinator. After two machines had swapped addresses, the stale one confirmed for the informed one, and served a row that was taken down | Fixed: only an empty directory replaces by address |
+| A node that was waiting joined a history that another node had accepted meanwhile, without its own `--accept-rollback` | Fixed: the transaction that registers the node checks it again |
+| Each poll wrote to etcd's log; lost coordinators were awaited again at each start; `cluster up` with fewer nodes needed the override | Fixed |
+| The files are copied just before a takedown, its coordinator dies, the copy is put back, and the workers keep running. A coordinator that was down then starts at once, and served the row in 4 of 4 runs | Open. The workers' evidence trails by 10 s and the store's by 1 s |
+| The informed coordinator starts with its volume unmounted, and so replaces itself | Open. It equals a lost disk |
+
+Letting only a running coordinator end the wait would close that run of the fourth, but not the case: a second coordinator that keeps running
+trails as the workers do. It would also make a cluster that has lost all its coordinators wait for every one of them. Only storing the evidence of each
+write on a second node before its acknowledgment closes it, which adds a round trip and an fsync to every takedown. Neither was built.
+
+What remains is assumed: the catalog's files are not rolled back while every coordinator with newer evidence is unknown to that copy, is
+declared lost or emptied, or is down beside running nodes that have not caught up. Two fault tests had restarted the nodes of a stopped cluster one at a time, each after the previous one served. They start them together.

@@ -45,3 +45,8 @@ The success of a write is not confirmed if it changes only keys under `cluster/`
 
 **Untried:** Identifying an endpoint's voter by the member ID in its earlier replies, which would cover other names. A load balancer
 that has kept one connection would pass for one voter, so its death could [stop every node](dead-load-balancer-stops-nodes.md) again.
+
+**Closed in 0.3.0** by that idea, with the missing part: a node reads etcd's member list, so it knows the number of voters and their addresses
+whatever `--catalog` says. With several voters, no reply is used until a member with another ID has confirmed it. The fallback after 1 s is deleted, and
+the expected failure is an ordinary test. A node that reaches only one voter now serves nothing. We had guessed that refusing would stop healthy clusters,
+but with the advertised addresses that happens only behind a proxy that hides them.

@@ -15,3 +15,6 @@ concluded that a running quorum implies a running load balancer.
 **Cost.** Behind such a load balancer, a reply is used unconfirmed after 1 s, as with any address that no member advertises.
 
 **Wrong guess.** We assumed that a client URL belongs to one member.
+
+**Replaced in 0.3.0.** Voters are identified by the member ID in their replies, so this rule, its test and the unconfirmed reply are gone.
+See [damaged-running-etcd-member.md](damaged-running-etcd-member.md).

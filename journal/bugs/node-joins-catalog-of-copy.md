@@ -26,3 +26,5 @@ can observe is then as after a real restore, or in a drill, where it must delete
 every node, which would keep each node that was down during a restore from returning by itself.
 
 That last option would prevent the loss. It was rejected for its cost, by reasoning, and has not been built.
+
+**Closed in 0.3.0** by [that option](../catalog-history.md#restores-from-files-and-nodes-that-join-a-copy). The poll of former peers is deleted.

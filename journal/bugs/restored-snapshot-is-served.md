@@ -28,3 +28,6 @@ node that joined after it. If only that node saw the later writes and it is down
 after a move by a current snapshot. Refusing every snapshot would only ask the operator, who has no more evidence, to accept each one.
 Storing the evidence of each write on every node before its acknowledgment would tell the runs apart, but would stop all writes
 whenever one node is down. A majority would not do either: a majority of the nodes may be lost while the store has every file.
+
+**Changed in 0.3.0.** The two runs are still equal, but "it must start in the first" was a choice. A stopped cluster now
+[waits for its coordinators](../catalog-history.md#restores-from-files-and-nodes-that-join-a-copy), and the expected failure is an ordinary test.

@@ -124,6 +124,7 @@ def test_copy_of_a_directory_joins_the_copy_while_the_original_runs(tmp_path, cl
 def test_stopped_cluster_waits_for_a_coordinator_until_it_is_declared_lost(tmp_path):
     with Cluster(tmp_path / "cluster", node_count=2) as cluster:
         create_table(cluster.connect_client(), "photos", PHOTOS)
+    shutil.rmtree(tmp_path / "cluster" / "node-1")
     cluster = Cluster(tmp_path / "cluster", node_count=1)
     add_suggested_option(cluster, "--lost-coordinators")
     with cluster:

@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub use clock::ClusterClock;
 pub use identity::{
     CallerVerifier, Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient,
-    open_data_directory,
+    confirm_stopped_directory, open_data_directory,
 };
 pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};

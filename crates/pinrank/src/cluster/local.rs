@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_all};
-use pinrank_catalog::{Credential, EmbeddedServer};
+use pinrank_catalog::{Credential, EmbeddedServer, Roles};
 use pinrank_core::TokenId;
 use pinrank_rpc::{Authenticator, ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StoreLocation;
@@ -23,6 +23,7 @@ use super::discovery::register_cluster;
 use super::location::claim_location;
 use super::manifest::{MANIFEST_NAME, Manifest, ManifestNode, load_credential, write_private_file};
 use super::ports::choose_addresses;
+use super::unused_nodes::confirm_unused_directories;
 
 const CATALOG_USER: &str = "pinrank";
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -110,8 +111,19 @@ impl LocalCluster {
             RpcClient::new(secret.create_token(Role::Node, TokenId::generate()), client_tls);
         let addresses: Vec<_> =
             node_addresses.iter().map(|[address, _]| address.to_string()).collect();
+        let catalog_config = match (&catalog, &options.catalog) {
+            (Some(server), _) => server.get_client_config(),
+            (None, url) => {
+                let url = url.as_deref().unwrap_or_default();
+                options.node_options.values.create_catalog_config(url, Roles::ALL)?
+            }
+        };
+        let first_log_path = processes[0].log_path.clone();
         tokio::select! {
-            outcome = pinrank_server::wait_until_ready(&client, &addresses) => outcome?,
+            outcome = pinrank_server::wait_until_ready(&client, &addresses) => {
+                outcome.with_context(|| format!("the nodes did not start; {}", describe_log(&first_log_path)))?;
+            }
+            outcome = confirm_unused_directories(&directory, nodes.len(), catalog_config) => outcome?,
             outcome = fail_on_exit(&mut processes) => outcome?,
         }
         let token = load_admin_token(&directory.join("admin-token"), secret)?;
@@ -234,12 +246,10 @@ async fn start_catalog(
 async fn fail_on_exit(processes: &mut [NodeProcess]) -> Result<()> {
     let (status, index, _) =
         select_all(processes.iter_mut().map(|process| Box::pin(process.child.wait()))).await;
-    let log_path = &processes[index].log_path;
-    let log = std::fs::read_to_string(log_path)?;
-    bail!(
-        "a node exited ({}); {} ends with: {}",
-        status?,
-        log_path.display(),
-        log.lines().last().unwrap_or_default()
-    )
+    bail!("a node exited ({}); {}", status?, describe_log(&processes[index].log_path))
+}
+
+fn describe_log(path: &Path) -> String {
+    let log = std::fs::read_to_string(path).unwrap_or_default();
+    format!("{} ends with: {}", path.display(), log.lines().last().unwrap_or_default())
 }

@@ -6,6 +6,7 @@ mod local;
 mod location;
 mod manifest;
 mod ports;
+mod unused_nodes;
 
 use std::path::PathBuf;
 use std::pin::pin;

@@ -138,7 +138,7 @@ impl NodeOptions {
         Retention { versions, seconds: self.retain_seconds }
     }
 
-    pub(super) fn create_catalog_config(&self, url: &str, roles: Roles) -> Result<CatalogConfig> {
+    pub fn create_catalog_config(&self, url: &str, roles: Roles) -> Result<CatalogConfig> {
         let password = self.catalog_password_file.as_deref().map(read_credential).transpose()?;
         Ok(CatalogConfig {
             credential: self

@@ -221,6 +221,16 @@ async fn a_copied_node_and_a_wrong_secret_are_refused_and_fail_no_request() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_local_cluster_starts_with_fewer_nodes_than_it_had() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let cluster = ClusterHarness::start(Path::new(BINARY), directory.path(), 3, &[""; 0]).await?;
+    let name = load_photos(&cluster.connect().await?).await?.name().to_owned();
+    cluster.stop().await?;
+    assert_eq!(count_rows(&start_with_options(directory.path(), &[]).await?, &name).await?, 1000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_local_cluster_uses_the_given_catalog() -> Result<()> {
     let [first, second] = [tempfile::tempdir()?, tempfile::tempdir()?];
     let cluster = start_cluster(first.path(), 1).await?;

@@ -29,6 +29,8 @@ pub(super) struct Admission<'a> {
     pub verifier: &'a Verifier,
     pub options: &'a JoinOptions,
     pub node_id: NodeId,
+    /// `None` if the data directory has never been admitted.
+    pub local_evidence: Option<Evidence>,
 }
 
 impl Admission<'_> {
@@ -95,20 +97,19 @@ impl Admission<'_> {
         self.verifier.write_state(&view, [retirement]).await
     }
 
-    /// Verifies the catalog against `local_evidence` and the store. Without either, a running node
+    /// Verifies the catalog against the local evidence and the store. Without either, a running node
     /// must supply evidence, because the nodes that are down might disprove the catalog. After the
     /// restore `restore_id`, every node must have verified it, and otherwise, unless a node is
     /// running, every coordinator.
-    pub async fn check_history(
-        &self,
-        local_evidence: Option<&Evidence>,
-        restore_id: Option<u64>,
-    ) -> Result<()> {
-        let (mut is_verified, mut required_acceptance) = (false, None);
-        if let Some(evidence) = local_evidence {
+    pub async fn check_history(&self, restore_id: Option<u64>) -> Result<()> {
+        let mut is_verified = false;
+        if let Some(evidence) = &self.local_evidence {
             let view = self.verifier.verify_evidence(evidence, "its data directory").await?;
             is_verified = !view.is_void(evidence);
-            required_acceptance = (!is_verified).then_some(view.state.history_id);
+            // With the option, one of the checks below may start another history.
+            if self.options.accepted_rollback_id.is_none() && restore_id.is_none() {
+                self.check_abandonment_accepted(&view)?;
+            }
         }
         if let Some(store) = &self.options.store {
             if let Some(rollback_id) = self.check_store(&**store).await? {
@@ -122,20 +123,25 @@ impl Admission<'_> {
             }
             confirm_restore(&self.verifier.catalog, restore_id, self.node_id).await?;
         }
-        if let Some(history_id) = required_acceptance
-            && self.options.accepted_rollback_id != Some(history_id)
-        {
-            return Err(Error::invalid_argument(format!(
-                "it belongs to a history that this catalog has abandoned, and may have the only \
-                 copies of later writes. If --catalog is a copy of its catalog, correct the \
-                 option; to discard those writes and delete their files, start this node with \
-                 --accept-rollback={history_id}"
-            )));
-        }
         if !is_verified {
             return self.check_history_with_peer().await;
         }
         self.wait_for_coordinators().await
+    }
+
+    /// Refuses a directory of a history that `view` has abandoned, unless this node's own option
+    /// accepts the present one.
+    fn check_abandonment_accepted(&self, view: &CatalogView) -> Result<()> {
+        let history_id = view.state.history_id;
+        let is_void = self.local_evidence.is_some_and(|evidence| view.is_void(&evidence));
+        if !is_void || self.options.accepted_rollback_id == Some(history_id) {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "it belongs to a history that this catalog has abandoned, and may have the only copies \
+             of later writes. If --catalog is a copy of its catalog, correct the option; to discard \
+             those writes and delete their files, start this node with --accept-rollback={history_id}"
+        )))
     }
 
     /// Refuses a store that has another history. Returns the ID by which the operator has accepted it.
@@ -208,6 +214,7 @@ impl Admission<'_> {
             let view = self.verifier.read_view(self.node_id).await?;
             self.verifier.check_secret(&view.state)?;
             check_no_rollback(&view.state)?;
+            self.check_abandonment_accepted(&view)?;
             let record = WitnessRecord::create_successor(view.witness.as_ref());
             let compares = [
                 Compare::mod_revision(STATE_KEY, view.state_revision),

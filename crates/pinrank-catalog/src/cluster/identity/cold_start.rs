@@ -4,15 +4,21 @@
 //! acknowledged a later write is certain to have evidence of it. See journal/catalog-history.md.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use super::admission::Admission;
-use super::verifier::{WITNESS_PREFIX, check_no_rollback, format_witness_key};
+use super::evidence::ClusterState;
+use super::load_evidence;
+use super::stored::read_identity;
+use super::verifier::{STATE_KEY, Verifier, WITNESS_PREFIX, check_no_rollback, format_witness_key};
 use crate::{
-    KeyRange, NODE_PREFIX, NodeInfo, Operation, RangeQuery, Revision, Transaction, encode_record,
+    Catalog, KeyRange, NODE_PREFIX, NodeInfo, Operation, RangeQuery, Revision, Transaction,
+    encode_record,
 };
 
 /// Followed by the ID of a starting node that has verified the catalog for a coordinator.
@@ -23,8 +29,22 @@ const POLL_DELAYS_MS: [u64; 11] = [10, 20, 40, 80, 100, 200, 200, 400, 400, 800,
 #[derive(Serialize, Deserialize)]
 struct Confirmation {
     node_id: NodeId,
-    /// A node that has taken the address of a coordinator replaces it.
-    address: String,
+    /// The address of a node with a new directory, which replaces a coordinator at that address.
+    /// Any other node may have got its address from a coordinator whose directory is intact.
+    replaced_address: Option<String>,
+}
+
+impl Confirmation {
+    fn covers(&self, coordinator: &NodeInfo) -> bool {
+        coordinator.id == self.node_id
+            || self.replaced_address.as_ref() == Some(&coordinator.address)
+    }
+
+    async fn write(&self, catalog: &Catalog) -> Result<()> {
+        let put =
+            Operation::put(format!("{CONFIRMATION_PREFIX}{}", self.node_id), encode_record(self));
+        catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
+    }
 }
 
 /// The registered coordinators that have run on the catalog's present history.
@@ -45,20 +65,22 @@ impl Admission<'_> {
         }
         let (catalog, coordinators) = (&self.verifier.catalog, self.list_coordinators().await?);
         let mut missing_nodes = Vec::from_iter(&coordinators.nodes);
-        missing_nodes.retain(|node| !is_represented_by(node, self.node_id, &self.options.address));
+        missing_nodes.retain(|node| !self.create_confirmation().covers(node));
         for delay in POLL_DELAYS_MS.map(Duration::from_millis) {
             if missing_nodes.is_empty() {
                 return Ok(());
             }
             for entry in catalog.list(CONFIRMATION_PREFIX).await?.entries {
-                let Confirmation { node_id, address } = entry.decode_record()?;
+                let confirmation: Confirmation = entry.decode_record()?;
                 if entry.mod_revision > coordinators.revision {
-                    missing_nodes.retain(|node| !is_represented_by(node, node_id, &address));
+                    missing_nodes.retain(|node| !confirmation.covers(node));
                 }
             }
             // It follows the listing, so that each node in that also sees a new confirmation.
             self.confirm_catalog(&coordinators).await?;
-            check_no_rollback(&self.verifier.read_view(self.node_id).await?.state)?;
+            if let Some(entry) = catalog.get_in_background(STATE_KEY).await? {
+                check_no_rollback(&ClusterState::decode(&entry)?)?;
+            }
             if missing_nodes.is_empty() || self.has_serving_peer().await? {
                 return Ok(());
             }
@@ -66,7 +88,12 @@ impl Admission<'_> {
         }
         let override_id = coordinators.override_id;
         if self.options.lost_coordinators_id == Some(override_id) {
-            tracing::warn!(?missing_nodes, "starting without these coordinators");
+            tracing::warn!(?missing_nodes, "removing these lost coordinators");
+            // No later start waits for them either. One that returns registers again.
+            for node in missing_nodes {
+                let deletion = Operation::delete(format!("{NODE_PREFIX}{}", node.id));
+                catalog.transact_idempotent(Transaction::new([], [deletion])).await?;
+            }
             return Ok(());
         }
         Err(Error::unavailable(format!(
@@ -81,13 +108,16 @@ impl Admission<'_> {
 
     /// Tells the other starting nodes that this one does not disprove the catalog, if they wait for it.
     pub async fn confirm_catalog(&self, coordinators: &Coordinators) -> Result<()> {
-        let (node_id, address) = (self.node_id, self.options.address.clone());
-        if coordinators.nodes.iter().any(|node| is_represented_by(node, node_id, &address)) {
-            let record = encode_record(&Confirmation { node_id, address });
-            let put = Operation::put(format!("{CONFIRMATION_PREFIX}{node_id}"), record);
-            self.verifier.catalog.transact_idempotent(Transaction::new([], [put])).await?;
+        let confirmation = self.create_confirmation();
+        if coordinators.nodes.iter().any(|node| confirmation.covers(node)) {
+            confirmation.write(&self.verifier.catalog).await?;
         }
         Ok(())
+    }
+
+    fn create_confirmation(&self) -> Confirmation {
+        let replaced_address = self.local_evidence.is_none().then(|| self.options.address.clone());
+        Confirmation { node_id: self.node_id, replaced_address }
     }
 
     pub async fn list_coordinators(&self) -> Result<Coordinators> {
@@ -110,7 +140,19 @@ impl Admission<'_> {
     }
 }
 
-/// Returns whether the node `node_id` at `address` is `coordinator`, or has replaced its directory.
-fn is_represented_by(coordinator: &NodeInfo, node_id: NodeId, address: &str) -> bool {
-    coordinator.id == node_id || coordinator.address == address
+/// Confirms `catalog` to the nodes that are waiting now, in place of the stopped node whose data
+/// directory is `path`. Fails if that directory disproves the catalog, and records no rollback.
+pub async fn confirm_stopped_directory(path: PathBuf, catalog: &Catalog) -> Result<()> {
+    let load =
+        move || read_identity(&path)?.map_or(Ok(None), |stored| load_evidence(&path, stored));
+    let Some(evidence) = run_blocking(load).await? else { return Ok(()) };
+    // The fingerprint is only needed to write the state.
+    let (cluster_id, secret_fingerprint) = (evidence.cluster_id, String::new());
+    let verifier = Verifier { catalog: catalog.clone(), cluster_id, secret_fingerprint };
+    match verifier.read_view(evidence.node_id).await?.find_contradiction(&evidence) {
+        Some(cause) => Err(Error::data_corrupted(format!("the catalog was rolled back: {cause}"))),
+        None => {
+            Confirmation { node_id: evidence.node_id, replaced_address: None }.write(catalog).await
+        }
+    }
 }

@@ -25,6 +25,7 @@ use tokio::sync::SetOnce;
 
 use self::admission::{ACCEPTED_STORE_KEY, Admission, RETIRED_SECRET_PREFIX};
 pub use self::callers::CallerVerifier;
+pub use self::cold_start::confirm_stopped_directory;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
@@ -193,14 +194,14 @@ async fn open_identity(
         cluster_id,
         secret_fingerprint: options.secret_fingerprint.clone(),
     };
-    let admission = Admission { verifier: &verifier, options, node_id };
+    let admission = Admission { verifier: &verifier, options, node_id, local_evidence };
     // A copy of a running node, or a node with another secret, must not record a rollback.
     admission.check_not_running().await?;
     verifier.catalog.read_format_level().await?;
     check_no_earlier_members(&verifier.catalog, cluster_id).await?;
     admission.check_state().await?;
     let (log_offset, restore_id) = restore::detect_restore(&verifier.catalog).await?;
-    admission.check_history(local_evidence.as_ref(), restore_id).await?;
+    admission.check_history(restore_id).await?;
     if let Some(log_offset) = log_offset {
         catalog.require_log_offset(log_offset);
     }
