@@ -67,7 +67,7 @@ pub(super) struct MergedHits {
     row_ranges: Vec<Range<usize>>,
     scores: Vec<f64>,
     ids: Vec<i64>,
-    /// The reply index and hit index of each row, if the request has columns.
+    /// The reply index and hit index of each row, if the ranking needs addresses.
     origins: Option<Vec<(usize, usize)>>,
 }
 
@@ -82,7 +82,7 @@ impl MergedHits {
             row_ranges: Vec::with_capacity(query_count),
             scores: Vec::with_capacity(capacity),
             ids: Vec::with_capacity(capacity),
-            origins: (!request.columns.is_empty()).then(|| Vec::with_capacity(capacity)),
+            origins: request.needs_addresses().then(|| Vec::with_capacity(capacity)),
         };
         (0..query_count).for_each(|query_index| merged.append_query(query_index));
         merged

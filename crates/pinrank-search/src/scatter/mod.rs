@@ -1,5 +1,6 @@
 //! The coordinator's side of search: divides requests among search nodes and merges the replies.
 
+mod advance;
 mod attempts;
 mod batcher;
 mod capacity;
@@ -27,6 +28,7 @@ use pinrank_catalog::{Catalog, Membership};
 use pinrank_core::{NodeId, TableId};
 use pinrank_rpc::RpcClient;
 
+pub use self::advance::{ChangedRows, ProvisionalRanking};
 use self::concurrency_limit::ConcurrencyLimit;
 pub use self::concurrency_limit::SearchPermit;
 use self::coverage::Scatterer;

@@ -57,6 +57,12 @@ pub struct RankRequest {
     pub columns: Arc<[usize]>,
 }
 
+impl RankRequest {
+    pub(super) fn needs_addresses(&self) -> bool {
+        !self.columns.is_empty() || self.priority == Priority::Interactive
+    }
+}
+
 /// The output of [`SearchCluster::rank`]: min(`k`, live matching rows) rows for each query in turn,
 /// in rank order.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,7 +73,7 @@ pub struct Ranking {
     pub scores: ScalarBuffer<f64>,
     /// The ID of each row.
     pub ids: ScalarBuffer<i64>,
-    /// Where the snapshot stores each row. It is empty if the request has no columns.
+    /// Where the snapshot stores each row. It is empty for a batch without columns.
     pub addresses: Vec<RowAddress>,
     /// The requested columns of a small result. Otherwise the caller takes them.
     pub rows: Option<RecordBatch>,
@@ -138,7 +144,7 @@ impl SearchCluster {
         let create_policy = || Arc::new(QuotaPolicy::new(k, request.priority).into());
         let shared_policy = self.state.quota_policies.get_with(policy_key, create_policy);
         let policy = *shared_policy.lock();
-        let attaches_columns = self.can_attach_columns(request);
+        let attaches_columns = self.can_attach_columns(request, k);
         let plan_part = |row_count: u64| {
             let share = row_count as f64 / snapshot.summary.row_count as f64;
             (
@@ -174,11 +180,22 @@ impl SearchCluster {
         Ok(Ranking { rows, ..ranking })
     }
 
+    /// Returns each decision that would depend on the size of `request` if it asked for `k` rows.
+    pub(super) fn classify_size(&self, request: &RankRequest, k: usize) -> [bool; 3] {
+        let query_count = request.vectors.len();
+        [
+            is_interactive_size(query_count, k),
+            query_count * k <= MAX_SHARED_HIT_COUNT,
+            self.can_attach_columns(request, k),
+        ]
+    }
+
     fn can_attach_columns(
         &self,
-        RankRequest { snapshot, vectors, k, columns, .. }: &RankRequest,
+        RankRequest { snapshot, vectors, columns, .. }: &RankRequest,
+        k: usize,
     ) -> bool {
-        let row_count = vectors.len().saturating_mul(*k);
+        let row_count = vectors.len().saturating_mul(k);
         !columns.is_empty()
             && row_count <= MAX_ATTACHED_ROW_COUNT
             && row_count * self.estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
@@ -237,7 +254,7 @@ impl SearchCluster {
         let get_min_score = |query_index| {
             merged.find_kth_row(query_index).map(|(score, _)| score).or(request.min_score)
         };
-        let attached_count = usize::from(self.can_attach_columns(request)) * request.k;
+        let attached_count = usize::from(self.can_attach_columns(request, request.k)) * request.k;
         let rounds =
             shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
                 let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();

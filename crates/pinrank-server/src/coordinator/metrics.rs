@@ -10,6 +10,9 @@ pinrank_core::define_metrics! {
         "Time to answer a request", &["operation", "status"], create_latency_buckets();
     PHASE_SECONDS: HistogramVec = "pinrank_read_phase_seconds",
         "Time in one phase of a read", &["phase"], create_latency_buckets();
+    SPECULATIONS: IntCounterVec = "pinrank_speculative_searches_total",
+        "Searches that started before their pin; those with outcome repeated were ranked twice",
+        &["outcome"];
 }
 
 fn create_latency_buckets() -> Vec<f64> {

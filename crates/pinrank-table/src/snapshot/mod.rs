@@ -160,10 +160,7 @@ impl Snapshot {
 
     /// Iterates over the segments whose entry here is not shared with `other`. A shared entry costs
     /// one pointer comparison.
-    pub(crate) fn diff_segments<'a>(
-        &'a self,
-        other: &'a Self,
-    ) -> impl Iterator<Item = SegmentDiff<'a>> {
+    pub fn diff_segments<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = SegmentDiff<'a>> {
         let (mut left, mut right) = (&self.segments[..], &other.segments[..]);
         std::iter::from_fn(move || {
             let shared_count =

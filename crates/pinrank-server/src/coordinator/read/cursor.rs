@@ -17,7 +17,7 @@ use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::observe_phase;
 use pinrank_search::Oversized;
-use pinrank_search::scatter::SearchCluster;
+use pinrank_search::scatter::{Ranking, SearchCluster};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
@@ -118,21 +118,44 @@ impl Cursor {
         reservation: Reservation,
     ) -> Result<(Self, RecordBatch)> {
         Self::validate_request(&snapshot.schema, &request)?;
+        barred_rows.check_request(&search, &snapshot, &request).await?;
+        Self::resolve_vector_ids(&search, &snapshot, &mut request, &reservation).await?;
+        Self::open_validated(search, snapshot, request, reservation, None).await
+    }
+
+    /// Replaces any `vector_ids` of `request` by the vectors of those rows, and returns their addresses.
+    pub async fn resolve_vector_ids(
+        search: &SearchCluster,
+        snapshot: &Snapshot,
+        request: &mut ReadRequest,
+        reservation: &Reservation,
+    ) -> Result<Vec<RowAddress>> {
+        let Some(ids) = &request.vector_ids else { return Ok(Vec::new()) };
+        let vector_bytes = ids.len() * snapshot.schema.dimension() * size_of::<f32>();
+        reservation.grow_to(Self::estimate_bytes(request) + REQUEST_COPY_COUNT * vector_bytes)?;
+        let (vectors, addresses) = read_vectors(search, snapshot, ids).await?;
+        (request.vectors, request.vector_ids) = (Some(vectors), None);
+        Ok(addresses)
+    }
+
+    /// Like [`Self::open`], for a `request` that has passed its checks and has no `vector_ids`.
+    /// `first_ranking` is that of its first queries on `snapshot`.
+    pub async fn open_validated(
+        search: SearchCluster,
+        snapshot: Arc<Snapshot>,
+        request: ReadRequest,
+        reservation: Reservation,
+        first_ranking: Option<Ranking>,
+    ) -> Result<(Self, RecordBatch)> {
         let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
-        barred_rows.check_request(&search, &snapshot, &request).await?;
         let (mut cursor_bytes, mut reserved_block_bytes) =
             (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
-        if let Some(ids) = request.vector_ids.take() {
-            let vector_bytes = ids.len() * snapshot.schema.dimension() * size_of::<f32>();
-            cursor_bytes += REQUEST_COPY_COUNT * vector_bytes;
-            reservation.grow_to(cursor_bytes)?;
-            request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
-        }
         let (requested_range, returns_records) = (request.row_range(), request.references);
         let (row_counts, order) = if request.query_count().is_some() {
+            let (search, snapshot) = (search.clone(), snapshot.clone());
             let rows =
-                RankedRows::open(search.clone(), snapshot.clone(), request, &columns[1..]).await?;
+                RankedRows::open(search, snapshot, request, &columns[1..], first_ranking).await?;
             (rows.row_counts().to_vec(), RowOrder::Ranked(Box::new(rows)))
         } else {
             let rows = SelectedRows::open(&search, &snapshot, request).await?;

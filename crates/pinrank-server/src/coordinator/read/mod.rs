@@ -11,6 +11,7 @@ mod ranked;
 mod read_ahead;
 mod selected;
 mod service;
+mod speculation;
 mod stream_memory;
 #[cfg(test)]
 mod tests;

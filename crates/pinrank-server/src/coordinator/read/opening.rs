@@ -1,12 +1,11 @@
 //! Pins a snapshot and starts to open a cursor on it. See journal/search-latency.md.
 //!
 //! A pin costs a round trip to the catalog. A small search does not wait for it, but starts on the
-//! newest version that the node has seen. That work is kept only if the pin returns the same snapshot,
-//! so results are the same either way. A search holds its permit for as long as it has work, also if
-//! it starts again. If its work ends before its pin, it returns the permit, so the searches that wait
-//! for a catalog election cause no refusals.
+//! newest version that the node has seen. If the pin returns another snapshot, the ranking is advanced
+//! to that one or repeated, so results are the same either way. A search holds its permit for as long
+//! as it ranks, also if it starts again. If its ranking ends before its pin, it returns the permit, so
+//! the searches that wait for a catalog election cause no refusals.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -20,6 +19,7 @@ use pinrank_table::{Pin, Snapshot};
 
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
+use super::speculation::{RankedSearch, Speculation};
 use crate::coordinator::Coordinator;
 use pinrank_search::scatter::SearchPermit;
 
@@ -47,44 +47,53 @@ impl Coordinator {
         request: ReadRequest,
         mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
-        let open_cursor = |snapshot, barred_rows, request, reservation| {
-            Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation).boxed()
-        };
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let mut admission = Box::pin(maybe_done(self.admit_request(caller, &request)));
-        let head = may_speculate.then(|| self.find_watched_head(&request.table));
-        let mut speculation = None;
-        if let Some(head) = head.flatten() {
+        let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
+        let (head_table_id, mut speculation) = (head.as_ref().map(|head| head.id.table_id), None);
+        if let Some(head) = head {
             request.validate()?;
-            let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
+            let byte_count = Cursor::estimate_bytes(&request);
             let reservation = self.reserve_memory(caller.token_id, byte_count)?;
-            let mut opening =
-                open_cursor(head, BarredRows::default(), request.clone(), reservation);
+            let started = Speculation::new(self.search.clone(), head, request.clone(), reservation);
             tokio::select! {
                 () = &mut admission => {}
-                outcome = &mut opening => (opening, permit) = (ready(outcome).boxed(), None),
+                () = speculation.insert(started).run_ranking() => permit = None,
             }
-            speculation = Some((head_id, opening));
         }
         admission.as_mut().await;
         let (pin, reservation) = admission.as_mut().take_output().expect("it has completed")?;
         drop(admission);
-        let opening = match speculation.filter(|(id, _)| *id == pin.snapshot().id) {
-            Some((_, opening)) => opening,
-            None => {
-                let barred_rows = BarredRows::load(caller, &pin).await?;
-                if may_speculate {
-                    let table_id = pin.snapshot().id.table_id;
-                    self.speculations.table_ids.insert(request.table.clone(), table_id);
-                    if permit.is_none() {
-                        permit = Some(self.search.readmit_search().await?);
-                    }
-                }
-                open_cursor(pin.snapshot().clone(), barred_rows, request, reservation)
+        let (search, snapshot) = (self.search.clone(), pin.snapshot().clone());
+        if may_speculate && head_table_id != Some(snapshot.id.table_id) {
+            self.speculations.table_ids.insert(request.table.clone(), snapshot.id.table_id);
+        }
+        // A speculation reads the latest version, which has no barred row.
+        let barred_rows = BarredRows::load(caller, &pin).await?;
+        let opening = async move {
+            if let Some(speculation) = speculation
+                && let Some(ranked) = speculation.finish_on(&snapshot).await?
+            {
+                drop(reservation);
+                let RankedSearch { request, reservation, ranking, .. } = ranked;
+                return Cursor::open_validated(
+                    search,
+                    snapshot,
+                    request,
+                    reservation,
+                    Some(ranking),
+                )
+                .await;
             }
+            if may_speculate && permit.is_none() {
+                permit = Some(search.readmit_search().await?);
+            }
+            let outcome = Cursor::open(search, snapshot, barred_rows, request, reservation).await;
+            drop(permit);
+            outcome
         };
-        Ok((pin, maybe_done(opening.inspect(|_| drop(permit)).boxed())))
+        Ok((pin, maybe_done(opening.boxed())))
     }
 
     /// Returns the newest version of a recently searched table that is known without waiting.

@@ -1,6 +1,7 @@
 //! The order of a search result, ranked in slices of queries just ahead of the consumer.
 
 use std::collections::VecDeque;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -116,12 +117,13 @@ impl SliceRows {
 }
 
 impl RankedRows {
-    /// Ranks the first slice of `request`, which has `vectors` and `k`.
+    /// Ranks the first slice of `request`, which has `vectors` and `k`, unless `first_ranking` is it.
     pub async fn open(
         search: SearchCluster,
         snapshot: Arc<Snapshot>,
         request: ReadRequest,
         columns: &[usize],
+        first_ranking: Option<Ranking>,
     ) -> Result<Self> {
         let has_blobs =
             columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
@@ -169,7 +171,10 @@ impl RankedRows {
             max_growing_slice_length,
             resident: VecDeque::new(),
         };
-        let first_slice = slices.start_slice(first_query..end_query);
+        let first_slice = match first_ranking {
+            Some(ranking) => slices.insert_first_slice(ranking),
+            None => slices.start_slice(first_query..end_query),
+        };
         if !starts_short {
             slices.start_following_slices(end_query);
         }
@@ -254,6 +259,16 @@ impl Slices {
         length.min(query_count).min(MAX_SLICE_LENGTH).min(MAX_SLICE_ROW_COUNT / self.k)
     }
 
+    fn insert_first_slice(&mut self, ranking: Ranking) -> Slice {
+        let slice = Slice {
+            queries: self.queries.start..self.queries.start + ranking.row_counts.len(),
+            ranking: ready(Ok(Arc::new(ranking))).boxed().shared(),
+            deferral: CancellationToken::new(),
+        };
+        self.resident.push_back(slice.clone());
+        slice
+    }
+
     /// Starts to rank a prefix of the `remaining` queries.
     fn start_slice(&mut self, remaining: Range<usize>) -> Slice {
         let query_count = remaining.end.min(self.queries.end) - remaining.start;
@@ -325,8 +340,9 @@ mod tests {
         let columns = [snapshot.schema.vector_column()];
 
         let _permit = cluster.search.acquire_lookahead_permit().await;
-        let rows =
-            RankedRows::open(cluster.search.clone(), snapshot, request, &columns).await.unwrap();
+        let rows = RankedRows::open(cluster.search.clone(), snapshot, request, &columns, None)
+            .await
+            .unwrap();
         rows.select_rows(0, k).unwrap();
         let lookahead = rows.slices.lock().resident[1].ranking.clone();
         assert!(timeout(Duration::from_millis(100), lookahead).await.is_err());

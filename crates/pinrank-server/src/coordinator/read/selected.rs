@@ -50,12 +50,12 @@ impl SelectedRows {
     }
 }
 
-/// Returns the vectors of the rows `ids`, all of which must exist.
+/// Returns the vectors and addresses of the rows `ids`, all of which must exist.
 pub(super) async fn read_vectors(
     search: &SearchCluster,
     snapshot: &Snapshot,
     ids: &[i64],
-) -> Result<Vec<Vec<f32>>> {
+) -> Result<(Vec<Vec<f32>>, Vec<RowAddress>)> {
     let addresses_by_id = locate_ids(search, snapshot, ids, None).await?;
     let get_address = |id| {
         addresses_by_id.get(id).copied().ok_or_else(|| {
@@ -65,7 +65,8 @@ pub(super) async fn read_vectors(
     let addresses: Vec<_> = ids.iter().map(get_address).collect::<Result<_>>()?;
     let rows = search.take_rows(snapshot, &addresses, &[snapshot.schema.vector_column()]).await?;
     let components = rows.column(0).as_fixed_size_list().values().as_primitive::<Float32Type>();
-    Ok(components.values().chunks(snapshot.schema.dimension()).map(Vec::from).collect())
+    let vectors = components.values().chunks(snapshot.schema.dimension()).map(Vec::from);
+    Ok((vectors.collect(), addresses))
 }
 
 async fn locate_ids(
