@@ -22,6 +22,6 @@ pub use kernel::Kernel;
 pub use mask::RowMask;
 pub use query::{Hit, ScanQuery, ScanTarget};
 pub use query_sample::QuerySample;
-pub use scan::Scanner;
+pub use scan::{PendingHits, ScanPriority, ScanReport, Scanner};
 pub use segment::SegmentIndex;
 pub use vectors::{VectorReader, VectorSource};

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 
 use self::vectors::{Distribution, METRICS};
 
+mod concurrent;
 mod vectors;
 
 struct Segment {

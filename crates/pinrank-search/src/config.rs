@@ -15,7 +15,7 @@ const MAX_RESERVED_CORE_COUNT: usize = 2;
 /// The resource limits of a [`SearchNode`](super::SearchNode).
 #[derive(Clone, Debug)]
 pub struct SearchConfig {
-    /// The number of threads of a scan pass. Default: the available cores, less a quarter of them
+    /// The number of scan threads. Default: the available cores, less a quarter of them
     /// but at most two, which serve messages, filters and background work.
     pub thread_count: usize,
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
@@ -31,7 +31,7 @@ pub struct SearchConfig {
     /// Whether prefilters are added to flat indexes in the background.
     pub optimizes_indexes: bool,
     /// Whether the node, as a coordinator, uses other search groups than the first only on a
-    /// fault. If all groups share the same cores, that doubles the queries in a scan pass. It is
+    /// fault. If all groups share the same cores, that doubles the queries that share a scan. It is
     /// off because it would idle groups on separate machines. See journal/search-overload.md.
     pub prefers_first_group: bool,
     /// The budgets of the node as a coordinator.

@@ -1,14 +1,12 @@
 //! The metrics of the search role.
 
 pinrank_core::define_metrics! {
-    PASS_SECONDS: Histogram = "pinrank_search_pass_seconds",
-        "Duration of a scan pass", create_doubling_buckets(0.00025);
     PART_SECONDS: Histogram = "pinrank_search_part_seconds",
         "Time of an interactive ranking on a search node", create_doubling_buckets(0.00025);
-    PASS_QUERIES: Histogram = "pinrank_search_pass_queries",
-        "Queries in a scan pass", create_doubling_buckets(1.0);
+    SEGMENT_SCAN_QUERIES: Histogram = "pinrank_search_segment_scan_queries",
+        "Queries that share one scan of a segment", create_doubling_buckets(1.0);
     SCANNED_PAIRS: IntCounter = "pinrank_search_scanned_pairs_total",
-        "Rows times queries of the scan passes, before filters and pruning";
+        "Rows times queries of the scans, before filters and pruning";
     LOAD_SECONDS: Histogram = "pinrank_search_load_seconds",
         "Time to load a segment", create_doubling_buckets(0.001);
     PROBE_SPEED: Histogram = "pinrank_search_probe_pairs_per_second",

@@ -18,7 +18,7 @@ const ROLES: [Role; 7] = [
     Role::Writer,
 ];
 const RANKINGS_COUNTER: &str = "pinrank_scatter_rankings_total";
-const PASS_SECONDS: &str = "pinrank_search_pass_seconds";
+const PART_SECONDS: &str = "pinrank_search_part_seconds";
 const PHASE_PREFIX: &str = "pinrank_read_phase_seconds_count{phase=\"";
 
 /// The heading and the value of one column in one window.
@@ -43,11 +43,11 @@ impl Measurement {
         };
         [
             format_table(
-                "for each interactive search: parts to failovers; mean of a scan pass: queries and ms; mean ms of each phase of a read",
+                "for each interactive search: parts to failovers; mean queries of a segment's scan, and ms of a part; mean ms of each phase of a read",
                 &|seconds| self.list_search_cells(seconds),
             ),
             format_table(
-                "the highest CPU % / steal % in each role, and the search node with the longest mean pass",
+                "the highest CPU % / steal % in each role, and the search node with the longest mean part",
                 &|seconds| self.list_machine_cells(seconds),
             ),
             self.format_processors(),
@@ -85,8 +85,8 @@ impl Measurement {
             create_cell("2nd", divide_by_searches("second_rounds"), 3),
             create_cell("refusals", divide_by_searches("refusals"), 3),
             create_cell("failovers", divide_by_searches("failovers"), 3),
-            create_cell("queries", compute_mean("pinrank_search_pass_queries", ""), 1),
-            create_cell("ms", 1e3 * compute_mean(PASS_SECONDS, ""), 1),
+            create_cell("queries", compute_mean("pinrank_search_segment_scan_queries", ""), 1),
+            create_cell("ms", 1e3 * compute_mean(PART_SECONDS, ""), 1),
         ];
         cells.extend(self.list_read_phases().map(|phase| {
             let mean =
@@ -114,23 +114,23 @@ impl Measurement {
                 .map(|get_percent| loads.iter().copied().map(get_percent).fold(f64::NAN, f64::max));
             (!loads.is_empty()).then(|| (format_name(&role), format!("{busy:.0}/{steal:.0}")))
         };
-        let measure_pass = |machine: &MachineOutput| {
+        let measure_part = |machine: &MachineOutput| {
             let [sum, count] = ["sum", "count"].map(|suffix| {
-                machine.sum_counter(&format!("{PASS_SECONDS}_{suffix}"), seconds.clone())
+                machine.sum_counter(&format!("{PART_SECONDS}_{suffix}"), seconds.clone())
             });
             1e3 * sum / count.max(1.0)
         };
         let slowest = (self.list_machines(Role::Search))
-            .map(|machine| (measure_pass(machine), machine))
+            .map(|machine| (measure_part(machine), machine))
             .max_by(|left, right| left.0.total_cmp(&right.0));
-        let pass_cells = slowest.into_iter().flat_map(|(pass_ms, machine)| {
+        let part_cells = slowest.into_iter().flat_map(|(part_ms, machine)| {
             [
-                create_cell("pass ms", pass_ms, 1),
+                create_cell("part ms", part_ms, 1),
                 ("node".to_owned(), machine.name.clone()),
                 create_cell("slowed %", 100.0 * machine.slowdown, 0),
             ]
         });
-        ROLES.into_iter().filter_map(create_load_cell).chain(pass_cells).collect()
+        ROLES.into_iter().filter_map(create_load_cell).chain(part_cells).collect()
     }
 
     fn format_processors(&self) -> Vec<String> {

@@ -20,7 +20,7 @@ use self::program::Program;
 use crate::codes::RowOrder;
 use crate::kernel::TILE_ROWS;
 use crate::mask::iter_set_bits;
-use crate::{Kernel, ScanQuery, SegmentIndex};
+use crate::{Kernel, ScanTarget, SegmentIndex};
 
 /// One thread evaluates at most this many filters of a segment together.
 const MAX_GROUP_FILTERS: usize = 32;
@@ -85,14 +85,8 @@ impl CodeFilter {
     }
 }
 
-/// Evaluates the new filters of `queries` on the current thread pool.
-pub(crate) fn evaluate_filters(
-    kernel: Kernel,
-    queries: &[ScanQuery],
-    checkpoint: impl Fn() + Sync,
-) {
-    let requests = queries.chunk_by(|left, right| Arc::ptr_eq(&left.targets, &right.targets));
-    let targets = requests.flat_map(|request| request[0].targets.iter());
+/// Evaluates the new filters of `targets`. Idle threads of the current pool help with several segments.
+pub(crate) fn evaluate_filters<'a>(kernel: Kernel, targets: impl Iterator<Item = &'a ScanTarget>) {
     let mut pending = Vec::from_iter(targets.filter_map(|target| {
         let filter = target.code_filter.as_deref()?;
         filter.matches.get().is_none().then_some((&*target.index, filter))
@@ -103,13 +97,11 @@ pub(crate) fn evaluate_filters(
     let groups = segments.flat_map(|filters| filters.chunks(MAX_GROUP_FILTERS));
     let groups =
         Vec::from_iter(groups.map(|group| Vec::from_iter(group.iter().map(|item| item.1))));
-    let evaluate = |filters: &Vec<&CodeFilter>| {
-        checkpoint();
-        evaluate_group(kernel, filters);
-    };
-    match pending.iter().map(|(index, _)| index.row_count()).sum::<usize>() {
-        ..MIN_PARALLEL_PAIRS => groups.iter().for_each(evaluate),
-        _ => groups.par_iter().with_max_len(1).for_each(evaluate),
+    let evaluate = |filters: &Vec<&CodeFilter>| evaluate_group(kernel, filters);
+    let pair_count: usize = pending.iter().map(|(index, _)| index.row_count()).sum();
+    match pair_count >= MIN_PARALLEL_PAIRS && !ptr::eq(pending[0].0, pending[pending.len() - 1].0) {
+        true => groups.par_iter().with_max_len(1).for_each(evaluate),
+        false => groups.iter().for_each(evaluate),
     }
 }
 

@@ -59,7 +59,6 @@ pub struct RemainingWork {
 pub struct BlockScanner<'a> {
     kernel: Kernel,
     pub refiner: Refiner<'a>,
-    checkpoint: &'a dyn Fn(),
     /// The survivors of the current strip.
     survivors: Survivors,
     /// The pairs that survived a prefilter and await the bound from the row codes.
@@ -71,12 +70,11 @@ pub struct BlockScanner<'a> {
 }
 
 impl<'a> BlockScanner<'a> {
-    pub fn new(kernel: Kernel, refiner: Refiner<'a>, checkpoint: &'a dyn Fn()) -> Self {
+    pub fn new(kernel: Kernel, refiner: Refiner<'a>) -> Self {
         let (prefiltered_pairs, pairs, surviving_slots) = Default::default();
         Self {
             kernel,
             refiner,
-            checkpoint,
             survivors: Survivors::new(kernel),
             prefiltered_pairs,
             pairs,
@@ -96,7 +94,6 @@ impl<'a> BlockScanner<'a> {
         let masks_per_tile = block.upcoming_words.len().div_ceil(tiles.len().max(1)).max(1);
         let mut upcoming_masks = block.upcoming_words.chunks(masks_per_tile);
         for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
-            (self.checkpoint)();
             self.kernel.vectorize(
                 #[inline(always)]
                 |_| {

@@ -1,7 +1,7 @@
 //! One query's threshold and best rows, shared by all threads and segments.
 
 use std::ops::RangeBounds;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::{cmp, mem};
 
 use parking_lot::Mutex;
@@ -16,6 +16,8 @@ const RESCORE_PART_ROWS: usize = 4096;
 const MAX_RESERVED_CANDIDATES: usize = 1 << 20;
 /// For more hits, a sample gives as good a threshold as a seed, for less.
 pub const MAX_SEEDED_K: usize = 256;
+/// After this many rows a threshold rises slowly, and a count would only contend for its cache line.
+const MAX_COUNTED_ROWS: usize = 1 << 18;
 const PIVOT_SAMPLE_SIZE: usize = 64;
 /// A thread hands over its candidates in batches of at most this size.
 const MAX_BUFFERED_CANDIDATES: usize = 64;
@@ -41,8 +43,8 @@ pub enum Mode {
 
 /// Invariant: a matching row that was scanned and is in neither `candidates` nor `hits` scores
 /// below the threshold, or ranks after `k` of `hits`.
-pub struct Collector<'a> {
-    pub query: &'a ScanQuery,
+pub struct Collector {
+    pub query: ScanQuery,
     k: usize,
     kernel: Kernel,
     mode: Mode,
@@ -50,6 +52,10 @@ pub struct Collector<'a> {
     threshold: AtomicU64,
     /// Boxed, so that locking it does not invalidate the cache line of `threshold`.
     state: Box<Mutex<State>>,
+    /// The segments that have offered it a seed.
+    pub seed_count: AtomicUsize,
+    /// About the matching rows of its completed scans. It stops counting at [`MAX_COUNTED_ROWS`].
+    scanned_row_count: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -62,14 +68,12 @@ struct State {
     hits: Vec<Hit>,
 }
 
-impl<'a> Collector<'a> {
-    pub fn new(kernel: Kernel, query: &'a ScanQuery, k: usize, mode: Mode) -> Self {
-        for target in query.targets.iter() {
-            assert_eq!(target.index.dimension, query.vector.len(), "dimensions must be equal");
-            assert_eq!(target.index.metric, query.targets[0].index.metric, "metrics must be equal");
-        }
-        let threshold = AtomicU64::new(get_min_score(query).to_bits());
-        Self { query, k, kernel, mode, threshold, state: Box::default() }
+impl Collector {
+    /// Creates a collector of the best `k` rows of `query`. `k` is positive.
+    pub fn new(kernel: Kernel, k: usize, query: ScanQuery, mode: Mode) -> Self {
+        let threshold = AtomicU64::new(get_min_score(&query).to_bits());
+        let (state, seed_count, scanned_row_count) = Default::default();
+        Self { query, k, kernel, mode, threshold, state, seed_count, scanned_row_count }
     }
 
     /// Returns the score below which rows are discarded.
@@ -81,6 +85,21 @@ impl<'a> Collector<'a> {
         let raise = |bits| (score > f64::from_bits(bits)).then_some(score.to_bits());
         // An error only means that the threshold is already at least `score`.
         let _ = self.threshold.fetch_update(Ordering::Relaxed, Ordering::Relaxed, raise);
+    }
+
+    /// Returns whether any estimate or score has raised the threshold.
+    pub fn has_threshold(&self) -> bool {
+        self.get_threshold() > get_min_score(&self.query)
+    }
+
+    pub fn get_scanned_row_count(&self) -> usize {
+        self.scanned_row_count.load(Ordering::Relaxed)
+    }
+
+    pub fn add_scanned_rows(&self, row_count: usize) {
+        if self.get_scanned_row_count() < MAX_COUNTED_ROWS {
+            self.scanned_row_count.fetch_add(row_count, Ordering::Relaxed);
+        }
     }
 
     /// Returns how many candidates to pass to [`Self::add_candidates`] at once. A call costs cache
@@ -156,21 +175,19 @@ impl<'a> Collector<'a> {
     }
 
     /// Returns the threshold that all candidates so far justify.
-    pub fn into_threshold(self) -> f64 {
+    pub fn estimate_threshold(&self) -> f64 {
         self.apply_estimates(&mut self.state.lock().lower_estimates);
         self.get_threshold()
     }
 
     /// Returns the result of a complete scan, or `None` if the threshold may have excluded a part.
-    pub fn into_hits(self) -> Option<Vec<Hit>> {
-        if self.k == 0 {
-            return Some(Vec::new());
-        }
+    /// It may be called only once.
+    pub fn take_hits(&self) -> Option<Vec<Hit>> {
         let State { mut candidates, mut hits, mut lower_estimates, .. } =
             mem::take(&mut *self.state.lock());
         self.apply_estimates(&mut lower_estimates);
         retain_candidates(&mut candidates, self.get_threshold()..);
-        candidates.extend(list_unencoded_rows(self.query));
+        candidates.extend(list_unencoded_rows(&self.query));
         // The exact scores of the most promising candidates discard most of the others.
         let pivot = estimate_pivot(&candidates, self.k.midpoint(candidates.len()));
         let mut promising = candidates.clone();
@@ -179,7 +196,8 @@ impl<'a> Collector<'a> {
         retain_candidates(&mut candidates, self.get_threshold()..pivot);
         self.merge_hits(&mut hits, self.rescore(&candidates));
         // Every hit reaches the threshold, and every discarded row is below it.
-        let is_verified = hits.len() == self.k || self.get_threshold() == get_min_score(self.query);
+        let is_verified = hits.len() == self.k || !self.has_threshold();
+        assert!(is_verified || self.mode != Mode::Exact, "exact thresholds always verify");
         is_verified.then_some(hits)
     }
 
@@ -197,7 +215,7 @@ impl<'a> Collector<'a> {
     /// Returns the best `k` hits of `candidates` that reach the threshold, in rank order.
     fn rescore(&self, candidates: &[Candidate]) -> Vec<Hit> {
         let threshold = self.get_threshold();
-        let rescore_part = |part| rescore_candidates(self.kernel, self.query, part, threshold);
+        let rescore_part = |part| rescore_candidates(self.kernel, &self.query, part, threshold);
         let hits = match candidates.len() <= 4 * RESCORE_PART_ROWS {
             true => rescore_part(candidates),
             false => candidates.par_chunks(RESCORE_PART_ROWS).flat_map_iter(rescore_part).collect(),
@@ -296,14 +314,14 @@ mod tests {
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, vec![1.0; row_count].into(), ids));
         let targets = Arc::new([ScanTarget::new(index)]);
         let query = ScanQuery { vector: vec![1.0], k: 3, min_score: None, targets };
-        let collector = Collector::new(Kernel::get_default(), &query, 3, Mode::Speculative);
+        let collector = Collector::new(Kernel::get_default(), 3, query, Mode::Speculative);
         for position in 0..row_count as u32 {
             let candidate = Candidate { upper_bound: 1.5, target_index: 0, position };
             collector.add_candidates([candidate].into_iter(), [0.5].into_iter());
             let state = collector.state.lock();
             assert!(state.candidates.len() + state.hits.len() < 2_000);
         }
-        let ids: Vec<i64> = collector.into_hits().unwrap().iter().map(|hit| hit.id).collect();
+        let ids: Vec<i64> = collector.take_hits().unwrap().iter().map(|hit| hit.id).collect();
         assert_eq!(ids, [0, 1, 2]);
     }
 }

@@ -3,9 +3,7 @@
 use super::collector::Collector;
 use super::plan::{Member, Pass};
 use crate::Kernel;
-use crate::codes::{
-    ClusterCodes, ClusterQueries, NibbleCodes, Precision, Prefilter, QueryCode, RunCodes,
-};
+use crate::codes::{ClusterQueries, Precision, Prefilter, QueryCode, RunCodes};
 
 /// A member with its query quantized for the row codes.
 pub struct EncodedMember {
@@ -15,21 +13,21 @@ pub struct EncodedMember {
     pub fine_code: QueryCode,
 }
 
-/// A prefilter, and each member's query quantized for it.
-pub enum PrefilterQueries<'a> {
-    Nibbles(&'a NibbleCodes, Vec<QueryCode>),
-    Clusters(&'a ClusterCodes, ClusterQueries),
-    Runs(&'a RunCodes, Vec<QueryCode>),
+/// Each member's query, quantized for the prefilter of the pass.
+pub enum PrefilterQueries {
+    /// For [`Prefilter::Nibbles`] and [`Prefilter::Runs`].
+    Codes(Vec<QueryCode>),
+    Clusters(ClusterQueries),
 }
 
-pub struct EncodedQueries<'a> {
+pub struct EncodedQueries {
     pub members: Vec<EncodedMember>,
-    pub prefilter: Option<PrefilterQueries<'a>>,
+    pub prefilter: Option<PrefilterQueries>,
 }
 
-impl<'a> EncodedQueries<'a> {
+impl EncodedQueries {
     #[inline(always)]
-    pub fn new(kernel: Kernel, pass: &Pass<'a>, collectors: &[Collector]) -> Self {
+    pub fn new(kernel: Kernel, pass: &Pass, collectors: &[&Collector]) -> Self {
         let (frame, mut members, mut queries) = (&pass.codes.frame, Vec::new(), Vec::new());
         for (group_index, group) in pass.groups.iter().enumerate() {
             for &member in &group.members {
@@ -41,23 +39,22 @@ impl<'a> EncodedQueries<'a> {
             }
         }
         let mut codes = Vec::new();
-        let prefilter = match pass.prefilter {
+        let prefilter = match pass.prefilter.as_deref() {
             Some(Prefilter::Nibbles(nibbles)) => {
                 for query in &queries {
                     codes.push(nibbles.encode_query(kernel, query));
                 }
-                Some(PrefilterQueries::Nibbles(nibbles, codes))
+                Some(PrefilterQueries::Codes(codes))
             }
-            Some(Prefilter::Runs(runs)) => {
+            Some(Prefilter::Runs(_)) => {
                 for query in &queries {
                     codes.push(RunCodes::encode_query(kernel, frame, query));
                 }
-                Some(PrefilterQueries::Runs(runs, codes))
+                Some(PrefilterQueries::Codes(codes))
             }
-            Some(Prefilter::Clusters(clusters)) => Some(PrefilterQueries::Clusters(
-                clusters,
-                ClusterQueries::new(kernel, clusters, &queries),
-            )),
+            Some(Prefilter::Clusters(clusters)) => {
+                Some(PrefilterQueries::Clusters(ClusterQueries::new(kernel, clusters, &queries)))
+            }
             None => None,
         };
         Self { members, prefilter }

@@ -1,9 +1,9 @@
-//! Groups the (query, segment) pairs of a batch into passes that read each row once.
+//! Divides the queries of a segment into passes that read each row once.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -19,6 +19,9 @@ use crate::{Kernel, ScanTarget};
 
 /// A pass tries a prefilter only if its relative cost without any survivors is below this.
 const MAX_PREFILTER_COST: f64 = 0.9;
+
+/// A threshold from a seed, a sample or a running scan counts as one from this many scanned rows.
+const GUESS_ROWS: usize = 512;
 
 /// The rows that a scan covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,79 +49,106 @@ pub struct Member {
 }
 
 /// The queries that search one segment with the same masks.
-pub struct MaskGroup<'a> {
-    target: &'a ScanTarget,
-    codes: &'a RowCodes,
+pub struct MaskGroup {
+    /// The targets of the first member.
+    targets: Arc<[ScanTarget]>,
     pub density: f64,
+    /// Not empty.
     pub members: Vec<Member>,
     selection: OnceLock<Selection>,
 }
 
-impl MaskGroup<'_> {
+impl MaskGroup {
+    fn get_target(&self) -> &ScanTarget {
+        &self.targets[self.members[0].target_index as usize]
+    }
+
     fn estimate_gather_cycles(&self) -> f64 {
-        TileCost::for_rows(self.target.index.dimension)
+        TileCost::for_rows(self.get_target().index.dimension)
             .estimate_cycles(self.members.len(), self.density)
     }
 
     /// Returns the matching slots. The first call may have to reorder the masks.
     pub fn get_selection(&self) -> &Selection {
-        self.selection.get_or_init(|| Selection::new(self.target, self.codes))
+        self.selection.get_or_init(|| Selection::new(self.get_target()))
     }
 }
 
 /// One traversal of a segment, which any number of threads share block by block.
-pub struct Pass<'a> {
+pub struct Pass {
     pub access: Access,
-    pub codes: &'a RowCodes,
-    pub prefilter: Option<&'a Prefilter>,
-    pub groups: Vec<MaskGroup<'a>>,
+    pub codes: Arc<RowCodes>,
+    pub prefilter: Option<Arc<Prefilter>>,
+    pub groups: Vec<MaskGroup>,
+    pub member_count: usize,
     /// How a sequential pass scans the blocks that use no prefilter.
     pub bypass: GroupSplit,
     /// The estimated fraction of the segment's rows that the pass reads.
     density: f64,
     next_slot: AtomicUsize,
-    /// Alive only while a thread works on the pass, so memory does not grow with the segment count.
-    encoded_queries: Mutex<Weak<EncodedQueries<'a>>>,
-    retained_queries: OnceLock<Arc<EncodedQueries<'a>>>,
+    /// Set only while the pass is under way, so memory does not grow with the number of passes.
+    encoded_queries: Mutex<Option<Arc<EncodedQueries>>>,
 }
 
-impl<'a> Pass<'a> {
-    fn new(access: Access, groups: Vec<MaskGroup<'a>>) -> Self {
-        let MaskGroup { target, codes, density, .. } = groups[0];
+impl Pass {
+    fn new(access: Access, groups: Vec<MaskGroup>) -> Self {
+        let (index, density) = (&groups[0].get_target().index, groups[0].density);
+        let member_count = count_members(&groups);
         let (prefilter, density) = match access {
             Access::Sequential => {
-                let (index, query_count) = (&target.index, count_members(&groups));
-                let can_pay = |prefilter: &&Prefilter| {
+                let can_pay = |prefilter: &Arc<Prefilter>| {
                     let cost = TileCost::for_prefilter(prefilter, index.dimension);
-                    estimate_relative_cost(cost, index.dimension, query_count, 0.0)
+                    estimate_relative_cost(cost, index.dimension, member_count, 0.0)
                         < MAX_PREFILTER_COST
                 };
-                (index.prefilter.as_deref().filter(can_pay), 1.0)
+                (index.prefilter.clone().filter(can_pay), 1.0)
             }
             Access::Gather(Coverage::Full) => (None, density),
             Access::Gather(Coverage::Sample(sample)) => (None, density / sample.stride as f64),
         };
-        let (next_slot, encoded_queries, retained_queries) = Default::default();
-        let bypass = split_groups(&groups, None);
         Self {
             access,
-            codes,
+            codes: index.codes.clone().expect("only segments with codes are scanned"),
             prefilter,
+            bypass: split_groups(&groups, None),
             groups,
-            bypass,
+            member_count,
             density,
-            next_slot,
-            encoded_queries,
-            retained_queries,
+            next_slot: AtomicUsize::new(0),
+            encoded_queries: Mutex::new(None),
         }
     }
 
-    pub fn count_members(&self) -> usize {
-        count_members(&self.groups)
+    pub fn has_unclaimed_rows(&self) -> bool {
+        self.next_slot.load(Ordering::Relaxed) < self.codes.row_count()
     }
 
-    pub fn estimate_pair_count(&self) -> usize {
-        (self.density * (self.codes.row_count() * self.count_members()) as f64) as usize
+    pub fn estimate_unclaimed_pairs(&self) -> usize {
+        let row_count =
+            self.codes.row_count().saturating_sub(self.next_slot.load(Ordering::Relaxed));
+        (self.density * (row_count * self.member_count) as f64) as usize
+    }
+
+    /// Returns about how many rows the member with the weakest threshold has scanned.
+    pub fn estimate_min_progress(&self, collectors: &[&Collector]) -> usize {
+        let members = self.groups.iter().flat_map(|group| &group.members);
+        let row_counts = members.map(|member| match collectors[member.query_index] {
+            collector if collector.has_threshold() => {
+                collector.get_scanned_row_count() + GUESS_ROWS
+            }
+            collector => collector.get_scanned_row_count(),
+        });
+        row_counts.min().unwrap_or(0)
+    }
+
+    /// Adds the rows of this complete pass to those that its members have scanned.
+    pub fn record_progress(&self, collectors: &[&Collector]) {
+        for group in &self.groups {
+            let row_count = (group.density * self.codes.row_count() as f64) as usize;
+            for member in &group.members {
+                collectors[member.query_index].add_scanned_rows(row_count);
+            }
+        }
     }
 
     /// Claims the next tile-aligned slots, of which the pass reads about `tile_count` tiles.
@@ -131,83 +161,66 @@ impl<'a> Pass<'a> {
         Some(start..row_count.min(start + length))
     }
 
-    /// Returns the encoded queries, and keeps them as long as the pass exists.
-    pub fn retain_queries(&self, kernel: Kernel, collectors: &[Collector]) -> &EncodedQueries<'a> {
-        self.retained_queries.get_or_init(|| self.encode_queries(kernel, collectors))
-    }
-
-    /// Returns the encoded queries, which the threads that are in the pass at one time share.
-    pub fn encode_queries(
-        &self,
-        kernel: Kernel,
-        collectors: &[Collector],
-    ) -> Arc<EncodedQueries<'a>> {
-        let mut shared = self.encoded_queries.lock();
-        shared.upgrade().unwrap_or_else(|| {
-            let queries = Arc::new(kernel.vectorize(
+    /// Returns the encoded queries, which all threads share until [`Self::release_queries`].
+    pub fn encode_queries(&self, kernel: Kernel, collectors: &[&Collector]) -> Arc<EncodedQueries> {
+        let encode = || {
+            Arc::new(kernel.vectorize(
                 #[inline(always)]
                 |kernel| EncodedQueries::new(kernel, self, collectors),
-            ));
-            *shared = Arc::downgrade(&queries);
-            queries
-        })
-    }
-}
-
-/// Returns passes that cover each encoded target of each query once, the largest first.
-pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<Pass<'a>> {
-    let mut passes = Vec::new();
-    for mut groups in group_targets(collectors) {
-        // The bits of positive numbers order like the numbers.
-        groups.sort_by_cached_key(|group| {
-            Reverse((group.estimate_gather_cycles() / group.members.len() as f64).to_bits())
-        });
-        let sequential_count = match coverage {
-            Coverage::Sample(_) => 0,
-            Coverage::Full => {
-                split_groups(&groups, groups[0].target.index.prefilter.as_deref()).sequential_count
-            }
+            ))
         };
-        let gathered = groups.drain(sequential_count..);
-        passes.extend(gathered.map(|group| Pass::new(Access::Gather(coverage), vec![group])));
-        if !groups.is_empty() {
-            passes.push(Pass::new(Access::Sequential, groups));
-        }
+        self.encoded_queries.lock().get_or_insert_with(encode).clone()
     }
-    passes.sort_by_cached_key(|pass| Reverse(pass.estimate_pair_count()));
-    passes
+
+    pub fn release_queries(&self) {
+        *self.encoded_queries.lock() = None;
+    }
 }
 
-/// Returns the mask groups of each segment.
-fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
-    let mut segments: Vec<Vec<MaskGroup>> = Vec::new();
-    let (mut segment_indexes, mut group_indexes) = (HashMap::default(), HashMap::default());
-    let queries = collectors.iter().map(|collector| collector.query).enumerate();
-    let queries: Vec<_> = queries.filter(|(_, query)| query.k > 0).collect();
-    for run in queries.chunk_by(|left, right| Arc::ptr_eq(&left.1.targets, &right.1.targets)) {
-        for (target_index, target) in (0..).zip(run[0].1.targets.iter()) {
-            let Some(codes) = target.index.codes.as_deref() else { continue };
-            let density = target.estimate_density();
-            if density == 0.0 {
-                continue;
-            }
-            let segment_index =
-                *segment_indexes.entry(Arc::as_ptr(&target.index)).or_insert_with(|| {
-                    segments.push(Vec::new());
-                    segments.len() - 1
+/// Returns passes, the largest first, that cover one segment once for each member that has matching
+/// rows. Each of `requests` is the targets of some queries, and the members of those queries.
+pub fn plan_passes<'a>(
+    requests: impl Iterator<Item = (&'a Arc<[ScanTarget]>, impl Iterator<Item = Member>)>,
+    coverage: Coverage,
+) -> Vec<Pass> {
+    let (mut groups, mut group_indexes) = (Vec::new(), HashMap::default());
+    for (targets, mut members) in requests {
+        let Some(first) = members.next() else { continue };
+        let target = &targets[first.target_index as usize];
+        let density = target.estimate_density();
+        if density > 0.0 {
+            let group_index =
+                *group_indexes.entry(target.get_selection_key()).or_insert_with(|| {
+                    let (members, selection) = Default::default();
+                    groups.push(MaskGroup {
+                        targets: targets.clone(),
+                        density,
+                        members,
+                        selection,
+                    });
+                    groups.len() - 1
                 });
-            let groups = &mut segments[segment_index];
-            let masks = target.get_selection_key();
-            let group_index = *group_indexes.entry((segment_index, masks)).or_insert_with(|| {
-                let (members, selection) = Default::default();
-                groups.push(MaskGroup { target, codes, density, members, selection });
-                groups.len() - 1
-            });
-            let members = run.iter().map(|&(query_index, _)| Member { query_index, target_index });
-            groups[group_index].members.extend(members);
+            groups[group_index].members.extend([first].into_iter().chain(members));
         }
     }
-    segments
+    // The bits of positive numbers order like the numbers.
+    groups.sort_by_cached_key(|group| {
+        Reverse((group.estimate_gather_cycles() / group.members.len() as f64).to_bits())
+    });
+    let sequential_count = match (coverage, groups.first()) {
+        (Coverage::Full, Some(group)) => {
+            split_groups(&groups, group.get_target().index.prefilter.as_deref()).sequential_count
+        }
+        _ => 0,
+    };
+    let gathered = groups.drain(sequential_count..);
+    let mut passes =
+        Vec::from_iter(gathered.map(|group| Pass::new(Access::Gather(coverage), vec![group])));
+    if !groups.is_empty() {
+        passes.push(Pass::new(Access::Sequential, groups));
+    }
+    passes.sort_by_cached_key(|pass| Reverse(pass.estimate_unclaimed_pairs()));
+    passes
 }
 
 /// A division of mask groups between the two kinds of [`Access`]. The groups are sorted by
@@ -222,7 +235,7 @@ pub struct GroupSplit {
 
 /// Returns the cheapest split of a segment's `groups`, if no row survives `prefilter`.
 fn split_groups(groups: &[MaskGroup], prefilter: Option<&Prefilter>) -> GroupSplit {
-    let dimension = groups[0].target.index.dimension;
+    let dimension = groups[0].get_target().index.dimension;
     let row_cost = TileCost::for_rows(dimension);
     let sequential_cost =
         prefilter.map_or(row_cost, |prefilter| TileCost::for_prefilter(prefilter, dimension));

@@ -26,7 +26,7 @@ struct KeptPair {
 /// One thread's pairs of the current pass that the collectors do not have yet.
 pub struct Refiner<'a> {
     kernel: Kernel,
-    collectors: &'a [Collector<'a>],
+    collectors: &'a [&'a Collector],
     chunk: PairChunk,
     /// One list for all members. With a list for each, most appends would miss the cache.
     kept_pairs: Vec<KeptPair>,
@@ -39,14 +39,18 @@ pub struct Refiner<'a> {
 }
 
 impl<'a> Refiner<'a> {
-    pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>]) -> Self {
+    pub fn new(kernel: Kernel, collectors: &'a [&'a Collector]) -> Self {
         Self {
             kernel,
             collectors,
             chunk: PairChunk::zeroed(),
             kept_pairs: Vec::new(),
             block_start: 0,
-            batch_size: collectors.iter().map(Collector::get_batch_size).min().unwrap_or(1),
+            batch_size: collectors
+                .iter()
+                .map(|collector| collector.get_batch_size())
+                .min()
+                .unwrap_or(1),
             sorted_pairs: Vec::new(),
             refined_count: 0,
         }

@@ -49,7 +49,7 @@ pub fn rescore_candidates(
             components.resize(positions.len() * dimension, 0.0);
             if reader.read_vectors(&positions, &mut components).is_err() {
                 // The result is invalid, as `SegmentIndex::has_failed_read` reports. It must still
-                // reach its threshold, so that the other queries of the pass get theirs.
+                // reach its threshold, so that the query is not scanned again.
                 hits.extend(candidates.iter().map(
                     |&Candidate { target_index, position, .. }| Hit {
                         score: f64::MAX,

@@ -1,11 +1,14 @@
 //! The stratified row sample from which thresholds are guessed.
 
 use std::ops::Range;
-use std::sync::Arc;
 
+use super::collector::MAX_SEEDED_K;
 use crate::{ScanQuery, ScanTarget};
 
 const MIN_TOTAL_K: usize = 512;
+/// A sample is a further reading of every segment. It pays for queries that can get a seed only if
+/// this many share it.
+const MIN_SEEDED_QUERIES: usize = 16;
 
 /// One row from each run of `stride` slots.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -15,17 +18,14 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Returns a sample that is denser the more `queries` share its cache misses, or `None` if no
-    /// request asks for enough rows to pay for gathering a sample with its masks.
-    pub fn for_batch(queries: &[ScanQuery]) -> Option<Self> {
-        let sum_k = |request: &[ScanQuery]| {
-            request.iter().fold(0, |sum, query| query.k.saturating_add(sum))
-        };
-        let mut requests =
-            queries.chunk_by(|left, right| Arc::ptr_eq(&left.targets, &right.targets));
-        requests
-            .any(|request| sum_k(request) >= MIN_TOTAL_K)
-            .then(|| Self { stride: (1024 / queries.len().isqrt()).next_power_of_two() })
+    /// Returns a sample that is denser the more `queries` of a request share its cache misses, or
+    /// `None` if they do not pay for gathering it with their masks.
+    pub fn for_request<'a>(queries: impl ExactSizeIterator<Item = &'a ScanQuery>) -> Option<Self> {
+        let query_count = queries.len();
+        let (total_k, max_k) = queries
+            .fold((0, 0), |(sum, max), query| (query.k.saturating_add(sum), query.k.max(max)));
+        (total_k >= MIN_TOTAL_K && (max_k > MAX_SEEDED_K || query_count >= MIN_SEEDED_QUERIES))
+            .then(|| Self { stride: (1024 / query_count.isqrt()).next_power_of_two() })
     }
 
     /// Returns the rank in the sample whose score is a likely lower bound of the query's k-th best
@@ -58,6 +58,8 @@ impl Sample {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pinrank_core::Metric;
 
     use super::*;

@@ -15,6 +15,13 @@ pub struct BlockSchedule {
 }
 
 impl BlockSchedule {
+    /// Prepares for a pass with a query that has scanned only `tile_count` tiles.
+    pub fn limit_progress(&mut self, tile_count: usize) {
+        self.scanned_tiles = self.scanned_tiles.min(tile_count);
+        self.prefiltered_block_tiles = self.prefiltered_block_tiles.min(tile_count);
+        self.tiles_to_bypass = self.tiles_to_bypass.min(tile_count / 4);
+    }
+
     pub fn is_prefilter_due(&self) -> bool {
         self.tiles_to_bypass == 0
     }

@@ -6,7 +6,7 @@ use std::{iter, slice};
 
 use bytemuck::Zeroable;
 
-use super::collector::{Collector, MAX_SEEDED_K};
+use super::collector::Collector;
 use super::encode::{EncodedMember, PrefilterQueries};
 use super::pairs::{CHUNK_PAIRS, PairChunk};
 use super::plan::Pass;
@@ -16,8 +16,8 @@ use crate::codes::{ClusterCodes, ClusterRanking, Prefilter, RowCodes};
 use crate::kernel::{LINE_LANES, TILE_ROWS};
 use crate::mask::iter_set_bits;
 
-/// A seeded pass keeps its encoded queries until the scan ends, so only the largest are seeded.
-const MAX_SEEDED_PASSES: usize = 16;
+/// A query takes equal parts of its seed from the first segments with clusters that it scans.
+const SEEDED_SEGMENT_COUNT: usize = 4;
 /// A query's seed has this many rows, and [`SEED_ROWS_PER_HIT`] more for each of its `k`.
 const MIN_SEED_ROWS: usize = 384;
 const SEED_ROWS_PER_HIT: usize = 16;
@@ -27,51 +27,45 @@ const PREFETCH_ROWS: usize = TILE_ROWS;
 
 /// The seeding of one scan, which any number of threads share. No thread waits for another's task:
 /// a late seed only raises a threshold later.
-pub struct Seeder<'a, 'b> {
-    /// Passes, each with the index of a line of its members.
-    tasks: Vec<(&'a Pass<'b>, usize)>,
+pub struct Seeder {
+    /// The index of a pass, and that of a line of its members.
+    tasks: Vec<(usize, usize)>,
     next_task: AtomicUsize,
-    /// For each query, the fraction of its matches in the seeded passes that form its seed.
+    /// For each query, the fraction of its matches in the segment that belongs to its seed.
     fractions: Vec<f64>,
 }
 
-impl<'a, 'b> Seeder<'a, 'b> {
-    /// Plans the seeding of `passes`, which are sorted by decreasing size.
-    pub fn new(passes: &'a [Pass<'b>], collectors: &[Collector]) -> Self {
-        let has_clusters = |pass: &&Pass| matches!(pass.prefilter, Some(Prefilter::Clusters(_)));
-        let (mut tasks, mut match_counts) = (Vec::new(), vec![0.0; collectors.len()]);
-        for pass in passes.iter().filter(has_clusters).take(MAX_SEEDED_PASSES) {
-            for group in &pass.groups {
-                for member in &group.members {
-                    match_counts[member.query_index] +=
-                        group.density * pass.codes.row_count() as f64;
+impl Seeder {
+    /// Plans the seeding of `passes`, of which only the sequential one of a segment can have clusters.
+    pub fn new(passes: &[Pass], collectors: &[&Collector]) -> Self {
+        let (mut tasks, mut fractions) = (Vec::new(), vec![0.0; collectors.len()]);
+        for (pass_index, pass) in passes.iter().enumerate() {
+            let Some(Prefilter::Clusters(_)) = pass.prefilter.as_deref() else { continue };
+            let members = (pass.groups.iter())
+                .flat_map(|group| group.members.iter().map(|member| (member, group.density)));
+            for (index, (member, density)) in members.enumerate() {
+                let row_count = claim_seed_rows(collectors[member.query_index]);
+                if row_count > 0 {
+                    let match_count = density * pass.codes.row_count() as f64;
+                    fractions[member.query_index] = f64::min(row_count as f64 / match_count, 1.0);
+                    tasks.push((pass_index, index / LINE_LANES));
                 }
             }
-            tasks.extend((0..pass.count_members().div_ceil(LINE_LANES)).map(|line| (pass, line)));
         }
-        if !collectors.iter().any(Collector::needs_seed) {
-            tasks.clear();
-        }
-        // The first task of a pass encodes its queries, for which the others would wait.
-        tasks.sort_by_key(|&(_, line)| line);
-        let compute_fraction = |(collector, match_count): (&Collector, f64)| {
-            let row_count =
-                (MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k.min(MAX_SEEDED_K)) as f64;
-            if collector.needs_seed() { f64::min(row_count / match_count, 1.0) } else { 0.0 }
-        };
-        let fractions = iter::zip(collectors, match_counts).map(compute_fraction).collect();
+        tasks.dedup();
         Self { tasks, next_task: AtomicUsize::new(0), fractions }
     }
 
     /// Runs tasks until none is left.
-    pub fn run_tasks(&self, kernel: Kernel, collectors: &[Collector], checkpoint: &dyn Fn()) {
-        let mut chunk = PairChunk::zeroed();
-        while let Some(&(pass, line)) =
+    pub fn run_tasks(&self, kernel: Kernel, passes: &[Pass], collectors: &[&Collector]) {
+        while let Some(&(pass_index, line)) =
             self.tasks.get(self.next_task.fetch_add(1, Ordering::Relaxed))
         {
-            checkpoint();
-            let encoded = pass.retain_queries(kernel, collectors);
-            let Some(PrefilterQueries::Clusters(clusters, queries)) = &encoded.prefilter else {
+            let (pass, mut chunk) = (&passes[pass_index], PairChunk::zeroed());
+            let encoded = pass.encode_queries(kernel, collectors);
+            let (Some(Prefilter::Clusters(clusters)), Some(PrefilterQueries::Clusters(queries))) =
+                (pass.prefilter.as_deref(), &encoded.prefilter)
+            else {
                 unreachable!("only passes over clusters are seeded")
             };
             let members = &encoded.members[line * LINE_LANES..];
@@ -87,8 +81,8 @@ impl<'a, 'b> Seeder<'a, 'b> {
             pass.codes.prefetch_rows(&slots[..slots.len().min(PREFETCH_ROWS)]);
             for (member, end) in iter::zip(members, ends) {
                 let (collector, rows) =
-                    (&collectors[member.member.query_index], (&slots[start..], end - start));
-                add_seed_rows(kernel, (collector, member), pass.codes, rows, &mut chunk);
+                    (collectors[member.member.query_index], (&slots[start..], end - start));
+                add_seed_rows(kernel, (collector, member), &pass.codes, rows, &mut chunk);
                 start = end;
             }
         }
@@ -107,7 +101,9 @@ impl<'a, 'b> Seeder<'a, 'b> {
             (self.fractions[member.member.query_index] * pass.codes.row_count() as f64).ceil()
                 as usize
         };
-        for (member, ranking) in iter::zip(members, &rankings) {
+        for (member, ranking) in
+            iter::zip(members, &rankings).filter(|item| count_slots(item.0) > 0)
+        {
             let (selection, mut slot_count) = (pass.groups[member.group_index].get_selection(), 0);
             for cluster in ranking.clone() {
                 let slots = clusters.get_best_slots(cluster, MAX_OVERSHOOT * count_slots(member));
@@ -136,6 +132,18 @@ impl<'a, 'b> Seeder<'a, 'b> {
         }
         (slots, ends)
     }
+}
+
+/// Returns how many rows of its seed `collector` takes from the next segment.
+fn claim_seed_rows(collector: &Collector) -> usize {
+    let segment_count = collector.query.targets.len().min(SEEDED_SEGMENT_COUNT);
+    let claim = |count| (count < segment_count).then_some(count + 1);
+    if collector.needs_seed()
+        && collector.seed_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim).is_ok()
+    {
+        return (MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k) / segment_count;
+    }
+    0
 }
 
 /// Passes the estimated scores of the first `row_count` of `slots` to the `collector` of `member`.
@@ -184,7 +192,7 @@ mod tests {
 
     use super::*;
     use crate::scan::collector::Mode;
-    use crate::scan::plan::{Coverage, plan_passes};
+    use crate::scan::plan::{Coverage, Member, plan_passes};
     use crate::{ScanQuery, ScanTarget, SegmentIndex};
 
     #[test]
@@ -214,10 +222,14 @@ mod tests {
                 targets: targets.clone(),
             }));
             for kernel in Kernel::list_supported() {
-                let create_collector = |query| Collector::new(kernel, query, k, Mode::Speculative);
+                let create_collector =
+                    |query: &ScanQuery| Collector::new(kernel, k, query.clone(), Mode::Speculative);
                 let collectors = Vec::from_iter(queries.iter().map(create_collector));
-                let passes = plan_passes(&collectors, Coverage::Full);
-                Seeder::new(&passes, &collectors).run_tasks(kernel, &collectors, &|| ());
+                let collectors = Vec::from_iter(&collectors);
+                let members =
+                    (0..queries.len()).map(|query_index| Member { query_index, target_index: 0 });
+                let passes = plan_passes([(&targets, members)].into_iter(), Coverage::Full);
+                Seeder::new(&passes, &collectors).run_tasks(kernel, &passes, &collectors);
                 for collector in &collectors {
                     let scores = (selection.set_indices())
                         .map(|row| compute_score(metric, &collector.query.vector, &rows[row]));

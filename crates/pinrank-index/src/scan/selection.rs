@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::plan::MaskGroup;
-use crate::codes::RowCodes;
 use crate::kernel::{TILE_ROWS, convert_to_tiles};
 use crate::mask::{create_full_word, is_bit_set, iter_set_bits};
 use crate::memory::prefetch_element;
@@ -20,8 +19,8 @@ pub struct Selection {
 }
 
 impl Selection {
-    pub fn new(target: &ScanTarget, codes: &RowCodes) -> Self {
-        Self { row_count: codes.row_count(), masks: target.list_slot_words() }
+    pub fn new(target: &ScanTarget) -> Self {
+        Self { row_count: target.index.row_count(), masks: target.list_slot_words() }
     }
 
     /// Starts loading the word of one tile.

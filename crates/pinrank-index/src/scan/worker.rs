@@ -1,5 +1,6 @@
 //! One thread's share of a scan: it claims blocks of rows and chooses the codes to scan them by.
 
+use std::iter;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -16,44 +17,78 @@ use super::runs::RunFilter;
 use super::schedule::BlockSchedule;
 use super::selection::BlockSelections;
 use super::source::{Block, BlockRows};
+use super::work::estimate_rows_cost;
 use crate::Kernel;
 use crate::codes::{Prefilter, QueryCode, RowCodes};
 use crate::kernel::{TILE_ROWS, TileQuery, convert_to_tiles};
 use crate::mask::create_full_word;
 
+/// The limit on the cost of a block, about 2 ms. A thread can leave a scan only between blocks.
+const MAX_BLOCK_COST: u64 = 1 << 29;
+
+/// What a thread keeps from one scan to the next.
+#[derive(Default)]
+pub struct ThreadState {
+    schedule: BlockSchedule,
+    clusters: ClusterState,
+}
+
 pub struct Worker<'a> {
     kernel: Kernel,
-    collectors: &'a [Collector<'a>],
-    schedule: BlockSchedule,
+    collectors: &'a [&'a Collector],
+    schedule: &'a mut BlockSchedule,
     block_scanner: BlockScanner<'a>,
-    cluster_state: ClusterState,
+    cluster_state: &'a mut ClusterState,
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
-        let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors), checkpoint);
-        let (schedule, cluster_state) = Default::default();
+    pub fn new(
+        kernel: Kernel,
+        collectors: &'a [&'a Collector],
+        state: &'a mut ThreadState,
+    ) -> Self {
+        let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors));
+        let ThreadState { schedule, clusters: cluster_state } = state;
         Self { kernel, collectors, schedule, block_scanner, cluster_state }
     }
 
-    /// Takes passes that no thread has started, then helps with the unfinished ones.
-    pub fn scan_passes(mut self, passes: &[Pass], next_pass: &AtomicUsize) {
-        while let Some(pass) = passes.get(next_pass.fetch_add(1, Ordering::Relaxed)) {
-            self.scan_pass(pass);
+    /// Takes passes that no thread has started, then helps with the unfinished ones. It returns early
+    /// if `may_continue` refuses the cost of a block. Every block that it has claimed is then scanned.
+    pub fn scan_passes(
+        mut self,
+        passes: &[Pass],
+        next_pass: &AtomicUsize,
+        may_continue: &dyn Fn(u64) -> bool,
+    ) {
+        let new_passes = iter::from_fn(|| passes.get(next_pass.fetch_add(1, Ordering::Relaxed)));
+        for pass in new_passes.chain(passes).filter(|pass| pass.has_unclaimed_rows()) {
+            self.scan_pass(pass, may_continue);
+            if pass.has_unclaimed_rows() {
+                return;
+            }
+            pass.release_queries();
         }
-        passes.iter().for_each(|pass| self.scan_pass(pass));
     }
 
-    fn scan_pass(&mut self, pass: &Pass) {
+    fn scan_pass(&mut self, pass: &Pass, may_continue: &dyn Fn(u64) -> bool) {
         let (mut queries, mut selections) = (None, BlockSelections::default());
-        loop {
+        let tile_cost =
+            estimate_rows_cost(TILE_ROWS, pass.codes.frame.dimension(), pass.member_count);
+        let max_tile_count = MAX_BLOCK_COST.div_ceil(tile_cost) as usize;
+        self.schedule.limit_progress(pass.estimate_min_progress(self.collectors) / TILE_ROWS);
+        while pass.has_unclaimed_rows() {
             let uses_prefilter = pass.prefilter.is_some() && self.schedule.is_prefilter_due();
-            let tile_count = self.schedule.choose_tile_count(uses_prefilter);
+            let tile_count = self.schedule.choose_tile_count(uses_prefilter).min(max_tile_count);
+            let pair_count = pass.estimate_unclaimed_pairs();
+            let read_count = tile_count.min(1 + pair_count / pass.member_count / TILE_ROWS);
+            if !may_continue(read_count as u64 * tile_cost) {
+                break;
+            }
             let Some(range) = pass.claim_range(tile_count) else { break };
             let queries =
                 queries.get_or_insert_with(|| pass.encode_queries(self.kernel, self.collectors));
             let mut relative_cost = None;
-            match (pass.access, pass.prefilter.filter(|_| uses_prefilter)) {
+            match (pass.access, pass.prefilter.as_deref().filter(|_| uses_prefilter)) {
                 (Access::Gather(coverage), _) => {
                     self.gather_range(pass, 0, &queries.members, range, coverage)
                 }
@@ -91,10 +126,10 @@ impl<'a> Worker<'a> {
         let (tiles, members) = (convert_to_tiles(&range), &queries.members);
         selections.list_words(self.kernel, &pass.groups, tiles.clone());
         let work = self.scan_block(
-            pass.codes,
+            &pass.codes,
             BlockRows::Tiles(tiles.clone()),
             (0, members),
-            queries.prefilter.as_ref(),
+            queries.prefilter.as_ref().map(|queries| (prefilter, queries)),
             (selections.words(), &selections.upcoming_words),
         );
         let dimension = pass.codes.frame.dimension();
@@ -124,7 +159,7 @@ impl<'a> Worker<'a> {
             selections.list_words(self.kernel, groups, tiles.clone());
             let members = &members[..count_members(groups)];
             let selections = (selections.words(), &*selections.upcoming_words);
-            self.scan_block(pass.codes, BlockRows::Tiles(tiles), (0, members), None, selections);
+            self.scan_block(&pass.codes, BlockRows::Tiles(tiles), (0, members), None, selections);
         }
         for group_index in groups.len()..pass.groups.len() {
             self.gather_range(pass, group_index, members, range.clone(), Coverage::Full);
@@ -170,7 +205,7 @@ impl<'a> Worker<'a> {
         // The range was sized for one block on average, but matches may be concentrated.
         let blocks = matches.as_chunks().0.chunks(MAX_BLOCK_TILES).map(BlockRows::Gathered);
         for (rows, selections) in blocks.zip(selections.chunks(MAX_BLOCK_TILES)) {
-            self.scan_block(pass.codes, rows, (first_member, members), None, (selections, &[]));
+            self.scan_block(&pass.codes, rows, (first_member, members), None, (selections, &[]));
         }
     }
 
@@ -180,7 +215,7 @@ impl<'a> Worker<'a> {
         codes: &RowCodes,
         rows: BlockRows,
         (first_member, members): (usize, &[EncodedMember]),
-        prefilter_queries: Option<&PrefilterQueries>,
+        prefilter_queries: Option<(&Prefilter, &PrefilterQueries)>,
         (selections, upcoming_words): (&[u64], &[&[u64]]),
     ) -> RemainingWork {
         let Self { kernel, collectors, block_scanner, cluster_state, .. } = self;
@@ -204,16 +239,16 @@ impl<'a> Worker<'a> {
         match prefilter_queries {
             None => block_scanner
                 .scan_block(&block, FlatFilter::new(*kernel, &block, None, &row_queries)),
-            Some(PrefilterQueries::Nibbles(nibbles, codes)) => {
+            Some((Prefilter::Nibbles(nibbles), PrefilterQueries::Codes(codes))) => {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner
                     .scan_block(&block, FlatFilter::new(*kernel, &block, Some(nibbles), &queries))
             }
-            Some(PrefilterQueries::Runs(runs, codes)) => {
+            Some((Prefilter::Runs(runs), PrefilterQueries::Codes(codes))) => {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
-            Some(PrefilterQueries::Clusters(clusters, queries)) => {
+            Some((Prefilter::Clusters(clusters), PrefilterQueries::Clusters(queries))) => {
                 let filter = ClusterFilter::new(
                     *kernel,
                     &block,
@@ -223,6 +258,7 @@ impl<'a> Worker<'a> {
                 );
                 block_scanner.scan_block(&block, filter)
             }
+            Some(_) => unreachable!("the queries of a pass are encoded for its prefilter"),
         }
     }
 }

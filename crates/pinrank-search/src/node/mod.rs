@@ -56,7 +56,7 @@ impl SearchNode {
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
         let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);
         let loader = SegmentLoader::new(storage.clone(), &config)?;
-        let scheduler = Scheduler::start(&config, &loader.background_budget)?;
+        let scheduler = Scheduler::start(&config, &loader.background_budget);
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
         let thread_count = config.thread_count;
         let tracker = Arc::new(OwnershipTracker {

@@ -34,9 +34,9 @@ const MAX_SERIALIZED_BYTES: usize = 64 << 10;
 /// How a search node schedules a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {
-    /// Latency matters: the query joins the next scan pass.
+    /// Latency matters: the query joins the next scan of each segment.
     Interactive,
-    /// Throughput matters: the query yields to interactive ones.
+    /// Throughput matters: beyond a guaranteed share, the query yields to interactive ones.
     Batch,
 }
 

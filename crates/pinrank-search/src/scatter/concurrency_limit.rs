@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{SearchCluster, is_interactive_size};
 
-/// Enough concurrent searches to share scan passes efficiently.
+/// Enough concurrent searches to share scans efficiently.
 const MIN_LIMIT: usize = 64;
 /// The readmitted searches that run at once. The first commit after a catalog election outdates
 /// every search that has waited for it. Together they would be a standing queue, although no more

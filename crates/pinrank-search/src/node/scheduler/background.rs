@@ -7,7 +7,6 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
-use super::PRIORITIES;
 use super::utilization::ScanUtilization;
 
 /// Leaves a task a quarter of a core that also scans. A thread cannot raise its priority again, so
@@ -35,8 +34,7 @@ impl BackgroundBudget {
     /// Waits until another task may run. Tasks start in the order of their calls.
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         let (_guard, now) = (self.admission_lock.lock().await, Instant::now());
-        let busy_share: f64 =
-            PRIORITIES.iter().map(|&priority| self.utilization.get_share(priority, now)).sum();
+        let busy_share = self.utilization.get_share(now);
         let task_count = (self.thread_count as f64 * (1.0 - busy_share)).round().max(1.0);
         let permit = self.permits.clone().acquire_many_owned(PERMIT_COUNT / task_count as u32);
         permit.await.expect("the semaphore is never closed")
@@ -76,7 +74,6 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::Priority;
 
     fn count_admitted_tasks(budget: &BackgroundBudget) -> usize {
         Vec::from_iter(std::iter::from_fn(|| budget.acquire_permit().now_or_never())).len()
@@ -86,11 +83,11 @@ mod tests {
     fn tasks_get_the_threads_that_scans_leave_but_at_least_one() {
         let budget = BackgroundBudget::new(6);
         assert_eq!(count_admitted_tasks(&budget), 6);
-        // A pass that ends in the future has not decayed.
+        // Work that ends in the future has not decayed.
         let end_time = Instant::now() + Duration::from_secs(3600);
-        budget.utilization.record_pass(Priority::Batch, Duration::from_millis(350), end_time);
+        budget.utilization.record_work(Duration::from_millis(350), end_time);
         assert_eq!(count_admitted_tasks(&budget), 3);
-        budget.utilization.record_pass(Priority::Interactive, Duration::from_secs(9), end_time);
+        budget.utilization.record_work(Duration::from_secs(9), end_time);
         assert_eq!(count_admitted_tasks(&budget), 1);
     }
 }

@@ -1,6 +1,6 @@
 //! Measures how fast this machine scans, including the time that its host takes from it.
 //!
-//! It times a fixed task instead of the real passes. Those grow when a node slows down, which makes
+//! It times a fixed task instead of the real scans. Those have more queries when a node slows down, which makes
 //! them more efficient and hides the difference. See journal/search-placement.md.
 
 use std::collections::VecDeque;
@@ -58,7 +58,6 @@ impl SpeedWindow {
 }
 
 pub(crate) struct SpeedMeter {
-    scanner: Scanner,
     queries: Vec<ScanQuery>,
     thread_count: usize,
     window: Mutex<SpeedWindow>,
@@ -81,8 +80,7 @@ impl SpeedMeter {
             targets: targets.clone(),
         };
         let queries = (0..QUERY_COUNT).map(create_query).collect();
-        let meter =
-            Self { scanner: Scanner::new(1), queries, thread_count, window: Mutex::default() };
+        let meter = Self { queries, thread_count, window: Mutex::default() };
         (0..INITIAL_SAMPLE_COUNT).for_each(|_| meter.take_sample());
         meter
     }
@@ -103,21 +101,17 @@ impl SpeedMeter {
     /// The node's own threads must not make it seem slow, so the time in the run queue counts as if
     /// the task had run. Time in which the process or the whole machine is stopped does not.
     fn take_sample(&self) {
-        self.scanner.run_on_scan_thread(|| {
-            let (start_wait, start_cpu) = (read_run_queue_seconds(), read_cpu_seconds());
-            let (start_time, mut pair_count) = (Instant::now(), 0);
-            while pair_count == 0 || start_time.elapsed() < SAMPLE_DURATION {
-                pair_count += self.scanner.rank(&self.queries).len() * ROW_COUNT;
-            }
-            let (seconds, cpu) =
-                (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu);
-            let wait =
-                read_run_queue_seconds().zip(start_wait).map_or(0.0, |(end, start)| end - start);
-            let contention = if cpu > 0.0 { (cpu + wait).min(seconds) / cpu } else { 1.0 };
-            let speed = (pair_count * self.thread_count) as f64 / seconds * contention;
-            metrics::PROBE_SPEED.observe(speed);
-            self.window.lock().add_sample(speed);
-        });
+        let (start_wait, start_cpu) = (read_run_queue_seconds(), read_cpu_seconds());
+        let (start_time, mut pair_count) = (Instant::now(), 0);
+        while pair_count == 0 || start_time.elapsed() < SAMPLE_DURATION {
+            pair_count += Scanner::rank_on_current_thread(&self.queries).len() * ROW_COUNT;
+        }
+        let (seconds, cpu) = (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu);
+        let wait = read_run_queue_seconds().zip(start_wait).map_or(0.0, |(end, start)| end - start);
+        let contention = if cpu > 0.0 { (cpu + wait).min(seconds) / cpu } else { 1.0 };
+        let speed = (pair_count * self.thread_count) as f64 / seconds * contention;
+        metrics::PROBE_SPEED.observe(speed);
+        self.window.lock().add_sample(speed);
     }
 }
 

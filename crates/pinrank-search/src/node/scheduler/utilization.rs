@@ -4,29 +4,32 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::Priority;
-
-/// The weight of a pass falls by a factor of e in this time.
+/// The weight of past work falls by a factor of e in this time.
 const DECAY_TIME: Duration = Duration::from_millis(500);
 
-/// The recent share of time that the passes of each priority took.
+/// The recent share of the scan threads' time that work took.
 #[derive(Default)]
 pub(crate) struct ScanUtilization {
-    /// Indexed by [`Priority`]: the share at the end of the last pass, and that time.
-    shares: Mutex<[Option<(f64, Instant)>; 2]>,
+    /// The share at the end of the last work, and that time.
+    last_share: Mutex<Option<(f64, Instant)>>,
 }
 
 impl ScanUtilization {
-    pub(super) fn record_pass(&self, priority: Priority, duration: Duration, end_time: Instant) {
-        let share = self.get_share(priority, end_time) + 1.0 - compute_decay(duration);
-        self.shares.lock()[priority as usize] = Some((share, end_time));
+    /// Records work that would have kept all threads busy for `duration`.
+    pub(super) fn record_work(&self, duration: Duration, end_time: Instant) {
+        let mut last_share = self.last_share.lock();
+        let share = decay_share(*last_share, end_time) + 1.0 - compute_decay(duration);
+        *last_share = Some((share, end_time));
     }
 
     /// Returns a value from 0 to 1.
-    pub(super) fn get_share(&self, priority: Priority, now: Instant) -> f64 {
-        let decay_share = |(share, time)| share * compute_decay(now.duration_since(time));
-        self.shares.lock()[priority as usize].map_or(0.0, decay_share).min(1.0)
+    pub(super) fn get_share(&self, now: Instant) -> f64 {
+        decay_share(*self.last_share.lock(), now)
     }
+}
+
+fn decay_share(last_share: Option<(f64, Instant)>, now: Instant) -> f64 {
+    last_share.map_or(0.0, |(share, time)| share * compute_decay(now.duration_since(time))).min(1.0)
 }
 
 fn compute_decay(duration: Duration) -> f64 {

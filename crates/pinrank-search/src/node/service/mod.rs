@@ -74,11 +74,12 @@ pub(crate) struct SearchService {
 
 impl PartServer for SearchService {
     fn estimate_backlog(&self) -> Duration {
-        self.scheduler.estimate_backlog() + self.filter_masks.estimate_backlog()
+        self.scheduler.estimate_backlog(Priority::Interactive)
+            + self.filter_masks.estimate_backlog()
     }
 
     fn start_queued_work(&self) {
-        self.scheduler.start_passes();
+        self.scheduler.wake_threads();
     }
 }
 
@@ -159,16 +160,9 @@ impl SearchService {
             min_score: query.min_score,
             targets: targets.clone(),
         });
-        let receivers = self.scheduler.push_queries(queries.collect(), operation.priority)?;
-        let scan = async {
-            let mut hit_lists = Vec::with_capacity(receivers.len());
-            for receiver in receivers {
-                hit_lists.push(receiver.await.ok()?);
-            }
-            Some(hit_lists)
-        };
-        let hit_lists = (measure_phase("scan", scan).await)
-            .ok_or_else(|| Error::internal("a scan pass panicked"))?;
+        let scan = self.scheduler.push_queries(queries.collect(), operation.priority)?;
+        let hit_lists =
+            (measure_phase("scan", scan).await).map_err(|_| Error::internal("a scan panicked"))?;
         if targets.iter().any(|target| target.index.has_failed_read()) {
             return Err(Error::unavailable("a scan could not read the vectors of a segment"));
         }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 
-/// How long a finished part waits for the others of its message. A scan pass delivers its results one
+/// How long a finished part waits for the others of its message. A scan delivers its results one
 /// by one, and each extra reply costs both machines a packet and its acknowledgment.
 const REPLY_DELAY: Duration = Duration::from_millis(1);
 
@@ -24,7 +24,7 @@ pub(crate) trait PartServer: Send + Sync + 'static {
     fn estimate_backlog(&self) -> Duration;
 
     /// Starts the work that parts have queued. It is called once all parts of a message have run as
-    /// far as they can, so that they share a scan pass.
+    /// far as they can, so that they share their scans.
     fn start_queued_work(&self) {}
 }
 

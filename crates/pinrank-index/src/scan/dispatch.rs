@@ -1,0 +1,252 @@
+//! Runs the tasks of the queue on a thread pool.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
+
+use futures::channel::oneshot;
+use parking_lot::{Mutex, MutexGuard};
+use rayon::ThreadPool;
+
+use super::collector::Mode;
+use super::queue::{ScanQueue, Task};
+use super::request::{PendingHits, QueryGroup, Request, ScanPriority};
+use super::sample::Sample;
+use super::shared_scan::SharedScan;
+use super::worker::ThreadState;
+use super::{MAX_SCAN_QUERIES, ScanReport, metrics};
+use crate::{Kernel, ScanQuery};
+
+/// Fewer queries than this do not pay for reading the rows of the sample once more.
+const MIN_SAMPLE_PART_QUERIES: usize = 60;
+/// A thread is woken only for at least this much of the backlog.
+const MIN_COST_PER_THREAD: u64 = 16_384 * 128;
+
+pub struct Dispatcher {
+    kernel: Kernel,
+    /// Without it, tasks run only in [`Self::run_next_task`].
+    pool: Option<ThreadPool>,
+    state: Mutex<State>,
+    /// Indexed by priority: the remaining cost of the requests.
+    backlogs: [Arc<AtomicU64>; 2],
+    is_stopped: AtomicBool,
+    observer: Box<dyn Fn(ScanReport) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    queue: ScanQueue,
+    /// The threads that run tasks. Each stops when it finds none.
+    active_thread_count: usize,
+    /// Those of them that have yet to take their first task.
+    waking_thread_count: usize,
+}
+
+impl Dispatcher {
+    pub fn new(
+        kernel: Kernel,
+        pool: Option<ThreadPool>,
+        observer: impl Fn(ScanReport) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (state, backlogs, is_stopped) = Default::default();
+        Arc::new(Self { kernel, pool, state, backlogs, is_stopped, observer: Box::new(observer) })
+    }
+
+    pub fn push_request(&self, queries: Vec<ScanQuery>, priority: ScanPriority) -> PendingHits {
+        let (sender, receiver) = oneshot::channel();
+        if queries.is_empty() {
+            sender.send(Vec::new()).ok();
+            return receiver;
+        }
+        let backlog = self.backlogs[priority as usize].clone();
+        let request = Arc::new(Request::new(&queries, priority, backlog, sender));
+        let mut scanned_queries = Vec::with_capacity(queries.len());
+        for (index, query) in queries.into_iter().enumerate() {
+            match query.targets.first().filter(|_| query.k > 0) {
+                None => request.set_hits(index, Vec::new()),
+                Some(target) => {
+                    target.index.record_query(&query.vector);
+                    scanned_queries.push((index, query));
+                }
+            }
+        }
+        let mut queries = scanned_queries.into_iter();
+        while queries.len() > 0 {
+            let queries = queries.by_ref().take(MAX_SCAN_QUERIES);
+            let group = QueryGroup::new(request.clone(), queries, self.kernel, Mode::Speculative);
+            self.push_group(Arc::new(group));
+        }
+        receiver
+    }
+
+    pub fn get_backlog(&self, priority: ScanPriority) -> u64 {
+        self.backlogs[priority as usize].load(Ordering::Relaxed)
+    }
+
+    pub fn wake_threads(self: &Arc<Self>) {
+        self.unlock_and_wake(self.state.lock());
+    }
+
+    /// Has every thread stop within a block. The last one drops the requests, which fails them.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// Runs one task on the calling thread, and returns whether there was one.
+    pub fn run_next_task(self: &Arc<Self>, thread_state: &mut ThreadState) -> bool {
+        let task = self.state.lock().queue.take_task();
+        task.map(|task| self.run_task(task, thread_state)).is_some()
+    }
+
+    fn count_threads(&self) -> usize {
+        self.pool.as_ref().map_or(0, ThreadPool::current_num_threads)
+    }
+
+    fn push_group(&self, group: Arc<QueryGroup>) {
+        let queries = group.queries.iter().map(|query| &query.collector.query);
+        let Some(sample) = Sample::for_request(queries) else {
+            return self.state.lock().queue.push_group(&group);
+        };
+        // Threads that share a query's sample would each start it without a threshold.
+        let query_count = group.queries.len();
+        let part_count = (query_count / MIN_SAMPLE_PART_QUERIES).min(self.count_threads()).max(1);
+        group.remaining_sample_count.store(part_count, Ordering::Relaxed);
+        let queue = &mut self.state.lock().queue;
+        for part in 0..part_count {
+            let offsets = query_count * part / part_count..query_count * (part + 1) / part_count;
+            queue.push_sample(group.clone(), offsets, sample);
+        }
+    }
+
+    /// Wakes a thread for each task that no other is about to take.
+    fn unlock_and_wake(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        let backlog: u64 = self.backlogs.iter().map(|cost| cost.load(Ordering::Relaxed)).sum();
+        let max_count = self.count_threads().min(1 + (backlog / MIN_COST_PER_THREAD) as usize);
+        let idle_count = max_count.saturating_sub(state.active_thread_count);
+        if idle_count == 0 {
+            return;
+        }
+        let task_count = state.queue.count_tasks(state.waking_thread_count + idle_count);
+        let count = task_count.saturating_sub(state.waking_thread_count).min(idle_count);
+        state.active_thread_count += count;
+        state.waking_thread_count += count;
+        drop(state);
+        (0..count).for_each(|_| self.clone().spawn_task(None));
+    }
+
+    /// Has the pool run the next task, and then call this again. A loop instead would capture a thread
+    /// that has only picked up the job while it waits for its own parallel work.
+    fn spawn_task(self: Arc<Self>, thread_state: Option<Box<ThreadState>>) {
+        let dispatcher = self.clone();
+        self.pool.as_ref().expect("only a pool has threads to wake").spawn(move || {
+            let mut state = dispatcher.state.lock();
+            state.waking_thread_count -= usize::from(thread_state.is_none());
+            let is_stopped = dispatcher.is_stopped.load(Ordering::Relaxed);
+            let Some(task) = (!is_stopped).then(|| state.queue.take_task()).flatten() else {
+                state.active_thread_count -= 1;
+                return;
+            };
+            dispatcher.unlock_and_wake(state);
+            let mut thread_state = thread_state.unwrap_or_default();
+            dispatcher.run_task(task, &mut thread_state);
+            dispatcher.spawn_task(Some(thread_state));
+        });
+    }
+
+    /// A panic fails the requests of `task`, and no others.
+    fn run_task(self: &Arc<Self>, task: Task, thread_state: &mut ThreadState) {
+        let start_time = Instant::now();
+        let scan = match task {
+            Task::Rescore(group, offset) => {
+                if catch_panic(|| self.rescore_query(&group, offset)).is_none() {
+                    group.request.fail();
+                }
+                return;
+            }
+            Task::Sample(group, offsets, sample) => self
+                .start_scan(vec![group.request.clone()], || {
+                    SharedScan::for_sample(self.kernel, group, offsets, sample)
+                }),
+            Task::Segment(priority, mut waiters) => {
+                waiters.retain(|waiter| !waiter.group.request.is_abandoned());
+                let requests = waiters.iter().map(|waiter| waiter.group.request.clone()).collect();
+                self.start_scan(requests, || {
+                    SharedScan::for_segment(self.kernel, priority, waiters)
+                })
+            }
+            Task::Join(scan) => Some(scan),
+        };
+        let Some(scan) = scan else { return };
+        let may_continue = |cost| {
+            !self.is_stopped.load(Ordering::Relaxed)
+                && (scan.priority == ScanPriority::Interactive
+                    || !scan.is_abandoned() && self.state.lock().queue.charge_batch_cost(cost))
+        };
+        if catch_panic(|| scan.scan_blocks(self.kernel, thread_state, &may_continue)).is_none() {
+            scan.iter_requests().for_each(Request::fail);
+            *thread_state = ThreadState::default();
+        }
+        scan.add_busy_time(start_time.elapsed());
+        if self.state.lock().queue.leave_scan(&scan) {
+            self.complete_scan(&scan);
+        }
+    }
+
+    /// Plans a scan for `requests`, unless all are abandoned, and lets other threads join it.
+    fn start_scan(
+        self: &Arc<Self>,
+        requests: Vec<Arc<Request>>,
+        plan_scan: impl FnOnce() -> SharedScan,
+    ) -> Option<Arc<SharedScan>> {
+        if requests.iter().all(|request| request.is_abandoned()) {
+            return None;
+        }
+        let Some(scan) = catch_panic(plan_scan).map(Arc::new) else {
+            requests.iter().for_each(|request| request.fail());
+            return None;
+        };
+        let mut state = self.state.lock();
+        state.queue.push_scan(scan.clone());
+        self.unlock_and_wake(state);
+        Some(scan)
+    }
+
+    fn complete_scan(&self, scan: &SharedScan) {
+        let (successors, report) = scan.complete();
+        (self.observer)(report);
+        if let Some(group) = successors.sampled_group {
+            self.state.lock().queue.push_group(&group);
+        }
+        if !successors.scanned_queries.is_empty() {
+            let queue = &mut self.state.lock().queue;
+            for (group, offset) in successors.scanned_queries {
+                queue.push_rescoring(group, offset);
+            }
+        }
+    }
+
+    /// Sets the hits of a query, or has it scan again if its threshold turned out too high.
+    fn rescore_query(&self, group: &QueryGroup, offset: usize) {
+        let (request, query) = (&group.request, &group.queries[offset]);
+        if request.is_abandoned() {
+            return;
+        }
+        let (start_time, cost) = (Instant::now(), group.estimate_rescoring_cost(offset));
+        let hits = query.collector.take_hits();
+        request.complete_cost(cost);
+        (self.observer)(ScanReport { busy_time: start_time.elapsed(), cost, ..Default::default() });
+        if let Some(hits) = hits {
+            return request.set_hits(query.index, hits);
+        }
+        metrics::THRESHOLD_RETRIES.inc();
+        let queries = [(query.index, query.collector.query.clone())].into_iter();
+        let retry = QueryGroup::new(request.clone(), queries, self.kernel, Mode::Exact);
+        self.state.lock().queue.push_group(&Arc::new(retry));
+    }
+}
+
+/// Returns `None` if `work` panics. The caller must then discard all that `work` has written to.
+fn catch_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(work)).ok()
+}

@@ -1,0 +1,37 @@
+//! The cost of requests, by which the scanner divides its time and reports its backlog. The unit is
+//! rows times vectors times dimensions, before filters and pruning.
+
+use crate::SegmentIndex;
+use crate::memory::LINE_BYTES;
+
+/// Selecting and rescoring one hit takes about as long as scanning this many rows.
+const ROWS_PER_HIT: usize = 750;
+/// Encoding a query for a segment takes about as long as scanning this many rows.
+const ROWS_PER_SEGMENT: usize = 4096;
+/// Reading a row from memory takes about as long as multiplying it by this many vectors.
+const VECTORS_PER_READ: usize = 8;
+
+/// Returns what one more query adds to a scan of `index`.
+pub fn estimate_segment_cost(index: &SegmentIndex) -> u64 {
+    compute_cost(index.row_count() + ROWS_PER_SEGMENT, index.dimension)
+}
+
+/// Returns the cost of one scan of `index` for `query_count` queries.
+pub fn estimate_scan_cost(index: &SegmentIndex, query_count: usize) -> u64 {
+    estimate_segment_cost(index) * query_count as u64
+        + estimate_rows_cost(index.row_count(), index.dimension, 0)
+}
+
+/// Returns the cost of reading `row_count` rows, and multiplying them by `query_count` vectors.
+pub fn estimate_rows_cost(row_count: usize, dimension: usize, query_count: usize) -> u64 {
+    compute_cost(row_count * (query_count + VECTORS_PER_READ), dimension)
+}
+
+pub fn estimate_hits_cost(hit_count: usize, dimension: usize) -> u64 {
+    compute_cost(ROWS_PER_HIT * hit_count, dimension)
+}
+
+/// Scan codes are padded to whole cache lines.
+fn compute_cost(pair_count: usize, dimension: usize) -> u64 {
+    (pair_count * dimension.next_multiple_of(LINE_BYTES)) as u64
+}
