@@ -37,7 +37,8 @@ three alternating runs of 160 queries:
 
 The coordinator's gain is clear, but the client's is within the noise. About 1.6 ms remain outside
 the pass, spread over two RPCs and their thread wake-ups. Reusing the previous pin's snapshot was
-rejected untried: the first search after every commit would wait for a wasted pass.
+rejected untried: the first search after every commit would wait for a wasted pass. A ranking that the pin outdates
+is [advanced](advanced-rankings.md) to the pinned version.
 
 ## The rest of a batch's overhead
 

@@ -4,6 +4,7 @@ mod advance;
 mod attempts;
 mod batcher;
 mod capacity;
+mod changes;
 mod concurrency_limit;
 mod coverage;
 mod merge;
@@ -28,7 +29,8 @@ use pinrank_catalog::{Catalog, Membership};
 use pinrank_core::{NodeId, TableId};
 use pinrank_rpc::RpcClient;
 
-pub use self::advance::{ChangedRows, ProvisionalRanking};
+pub use self::advance::ProvisionalRanking;
+pub use self::changes::Changes;
 use self::concurrency_limit::ConcurrencyLimit;
 pub use self::concurrency_limit::SearchPermit;
 use self::coverage::Scatterer;

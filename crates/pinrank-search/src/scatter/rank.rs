@@ -17,10 +17,11 @@ use tokio::time::Instant;
 use super::coverage::{Reply, ScatterRequest};
 use super::merge::{MergedHits, NodeHits, Shortfall};
 use super::quota::QuotaPolicy;
+use super::rows::list_segment_indexes;
 use super::traffic_class::TrafficClass;
 use super::{SearchCluster, metrics};
 use crate::Priority;
-use crate::placement::Shard;
+use crate::placement::{Shard, ShardMap};
 use crate::protocol::{EncodedRows, RankQuery, RankRows, SegmentSelection};
 
 /// Larger requests have batch priority, whatever they ask for.
@@ -77,6 +78,14 @@ pub struct Ranking {
     pub addresses: Vec<RowAddress>,
     /// The requested columns of a small result. Otherwise the caller takes them.
     pub rows: Option<RecordBatch>,
+}
+
+/// The rows that a round ranks.
+#[derive(Clone, Copy)]
+enum Scope<'a> {
+    Shards(&'a [Shard]),
+    /// Shards that list only some of their segments.
+    Segments(&'a [Shard]),
 }
 
 impl Ranking {
@@ -153,8 +162,15 @@ impl SearchCluster {
             )
         };
         let all_queries = (0..query_count).collect();
-        let replies =
-            self.run_round(request, shards, all_queries, |_| request.min_score, plan_part).await?;
+        let replies = self
+            .run_round(
+                request,
+                Scope::Shards(shards),
+                all_queries,
+                |_| request.min_score,
+                plan_part,
+            )
+            .await?;
         let mut merged =
             process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await?;
         let shortfalls = merged.find_shortfalls();
@@ -178,6 +194,19 @@ impl SearchCluster {
         shared_policy.lock().record_take(needs_take);
         let rows = self.gather_columns(request, &merged, &ranking.addresses).await?;
         Ok(Ranking { rows, ..ranking })
+    }
+
+    /// Ranks only the segments at `segment_indexes`, for an interactive `request` without columns.
+    pub(super) async fn rank_segments(
+        &self,
+        request: &RankRequest,
+        segment_indexes: Vec<u32>,
+    ) -> Result<Ranking> {
+        let shards = ShardMap::new(&request.snapshot, segment_indexes).shards;
+        let (scope, all_queries) = (Scope::Segments(&shards), (0..request.vectors.len()).collect());
+        let round =
+            self.run_round(request, scope, all_queries, |_| request.min_score, |_| (request.k, 0));
+        MergedHits::merge(round.await?, request).take_ranking(request)
     }
 
     /// Returns each decision that would depend on the size of `request` if it asked for `k` rows.
@@ -258,9 +287,13 @@ impl SearchCluster {
         let rounds =
             shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
                 let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();
-                self.run_round(request, &shards, query_indexes, get_min_score, |_| {
-                    (request.k, attached_count)
-                })
+                self.run_round(
+                    request,
+                    Scope::Shards(&shards),
+                    query_indexes,
+                    get_min_score,
+                    |_| (request.k, attached_count),
+                )
                 .await
             });
         let second_replies = try_join_all(rounds).await?;
@@ -273,11 +306,12 @@ impl SearchCluster {
     async fn run_round(
         &self,
         request: &RankRequest,
-        shards: &[Shard],
+        scope: Scope<'_>,
         query_indexes: Arc<[usize]>,
         get_min_score: impl Fn(usize) -> Option<f64>,
         plan_part: impl Fn(u64) -> (usize, usize),
     ) -> Result<Vec<NodeHits>> {
+        let (Scope::Shards(shards) | Scope::Segments(shards)) = scope;
         let create_query =
             |&index: &usize| RankQuery::new(&request.vectors[index], get_min_score(index));
         let queries: Arc<[_]> = query_indexes.iter().map(create_query).collect();
@@ -286,7 +320,15 @@ impl SearchCluster {
         };
         let filter = request.filter.as_deref().map(Arc::from);
         let create_part = |shard_indexes: &[usize]| {
-            let ids = shard_indexes.iter().map(|&index| shards[index].id).collect();
+            let selection = match scope {
+                Scope::Shards(_) => SegmentSelection::Shards {
+                    ids: shard_indexes.iter().map(|&index| shards[index].id).collect(),
+                    excluded: Arc::default(),
+                },
+                Scope::Segments(_) => SegmentSelection::Segments(
+                    list_segment_indexes(shards, shard_indexes).collect(),
+                ),
+            };
             let (quota, attached_count) = plan_part(shard_indexes);
             let operation = RankRows {
                 filter: filter.clone(),
@@ -296,7 +338,7 @@ impl SearchCluster {
                 columns: request.columns.clone(),
                 attached_count,
             };
-            (SegmentSelection::Shards { ids, excluded: Arc::default() }, operation)
+            (selection, operation)
         };
         let is_interactive = request.priority == Priority::Interactive;
         let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
@@ -307,6 +349,7 @@ impl SearchCluster {
         // A second round asks only a few nodes, so it would hide a queue on the others.
         if let Some(backlog) = replies.iter().map(|reply| reply.backlog).max()
             && is_interactive
+            && matches!(scope, Scope::Shards(_))
             && shards.len() == self.state.shard_maps.get_shards(&request.snapshot).shards.len()
         {
             let now = Instant::now();

@@ -319,7 +319,10 @@ fn get_segment_index(snapshot: &Snapshot, id: FileId) -> Result<u32> {
 }
 
 /// Lists the segments of some shards, in the order in which a part names them.
-fn list_segment_indexes(shards: &[Shard], shard_indexes: &[usize]) -> impl Iterator<Item = u32> {
+pub(super) fn list_segment_indexes(
+    shards: &[Shard],
+    shard_indexes: &[usize],
+) -> impl Iterator<Item = u32> {
     shard_indexes.iter().flat_map(|&index| shards[index].segment_indexes.iter().copied())
 }
 

@@ -19,7 +19,7 @@ use pinrank_table::{Pin, Snapshot};
 
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
-use super::speculation::{RankedSearch, Speculation};
+use super::speculation::Speculation;
 use crate::coordinator::Coordinator;
 use pinrank_search::scatter::SearchPermit;
 
@@ -54,8 +54,7 @@ impl Coordinator {
         let (head_table_id, mut speculation) = (head.as_ref().map(|head| head.id.table_id), None);
         if let Some(head) = head {
             request.validate()?;
-            let byte_count = Cursor::estimate_bytes(&request);
-            let reservation = self.reserve_memory(caller.token_id, byte_count)?;
+            let reservation = self.reserve_memory(caller.token_id, 0)?;
             let started = Speculation::new(self.search.clone(), head, request.clone(), reservation);
             tokio::select! {
                 () = &mut admission => {}
@@ -73,10 +72,9 @@ impl Coordinator {
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let opening = async move {
             if let Some(speculation) = speculation
-                && let Some(ranked) = speculation.finish_on(&snapshot).await?
+                && let Some((request, ranking)) = speculation.finish_on(&snapshot).await?
             {
-                drop(reservation);
-                let RankedSearch { request, reservation, ranking, .. } = ranked;
+                reservation.grow_to(Cursor::estimate_bytes(&request))?;
                 return Cursor::open_validated(
                     search,
                     snapshot,
@@ -106,17 +104,47 @@ impl Coordinator {
 mod tests {
     use std::future::pending;
 
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
+    use futures::TryStreamExt;
     use futures::future::try_join_all;
     use pinrank_rpc::Router;
     use tokio::time::timeout;
 
     use super::*;
+    use crate::coordinator::metrics::SPECULATIONS;
     use crate::coordinator::read::tests::create_coordinator;
     use pinrank_search::protocol::RankRows;
     use pinrank_search::testing::cluster::{
         TEST_TIMEOUT, TestCluster, add_mock_route, create_config,
     };
     use pinrank_search::testing::table::TestTable;
+
+    #[tokio::test]
+    async fn outdated_search_omits_the_rows_that_its_pin_deletes() {
+        let mut cluster = TestCluster::start().await;
+        let _nodes = cluster.add_nodes(1, None).await;
+        let mut table = TestTable::create_random(&cluster, &[100]).await;
+        let (coordinator, faults, caller) = create_coordinator(&cluster, &create_config());
+        let (vectors, k) = (Some(table.generate_vectors(1)), Some(10));
+        let request = ReadRequest { table: "photos".into(), vectors, k, ..ReadRequest::default() };
+        let search_ids = async || {
+            let (stream, _) =
+                coordinator.open_stream(&caller, request.clone(), true).await.unwrap();
+            let batches: Vec<_> = stream.try_collect().await.unwrap();
+            batches[0]["id"].as_primitive::<Int64Type>().values().to_vec()
+        };
+        let old_ids = search_ids().await;
+        assert_eq!(search_ids().await, old_ids);
+        faults.stall_open_watches();
+        table.delete_rows(|id| id == old_ids[0]).await;
+        assert_ne!(coordinator.find_watched_head("photos").unwrap().id, table.snapshot.id);
+
+        let counter = SPECULATIONS.with_label_values(&["advanced"]);
+        let (old_count, ids) = (counter.get(), search_ids().await);
+        assert_eq!((&ids[..9], ids.len()), (&old_ids[1..], 10));
+        assert!(counter.get() > old_count);
+    }
 
     /// A queue for repeats outside admission would grow without bound under overload.
     #[tokio::test]

@@ -3,12 +3,13 @@
 #[cfg(test)]
 mod tests;
 
+use std::pin::Pin;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use futures::future::{BoxFuture, MaybeDone, Shared, maybe_done};
 use futures::{FutureExt, TryFutureExt};
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_search::scatter::{Priority, ProvisionalRanking, RankRequest, Ranking, SearchCluster};
 use pinrank_table::{RowAddress, Snapshot};
 
@@ -19,42 +20,52 @@ use crate::coordinator::metrics::{SPECULATIONS, observe_phase};
 /// A search whose ranking has started on a snapshot that is not pinned.
 pub(super) struct Speculation {
     search: SearchCluster,
-    source: Arc<Snapshot>,
-    filter: Option<String>,
-    work: MaybeDone<BoxFuture<'static, Result<RankedSearch<ProvisionalRanking>>>>,
+    source_id: SnapshotId,
+    preparation: Shared<BoxFuture<'static, Result<Arc<PreparedSearch>>>>,
+    ranking: MaybeDone<BoxFuture<'static, Result<ProvisionalRanking>>>,
 }
 
-/// A validated search, with the ranking of the queries that its first rows belong to.
-pub(super) struct RankedSearch<T> {
-    /// It has `vectors` in place of `vector_ids`.
-    pub request: ReadRequest,
-    pub reservation: Reservation,
-    pub ranking: T,
+struct PreparedSearch {
+    /// It is valid, and has `vectors` in place of `vector_ids`.
+    request: ReadRequest,
+    /// It has the queries that the first rows belong to.
+    rank_request: RankRequest,
     /// The rows that `vector_ids` named.
     query_rows: Vec<RowAddress>,
+    _vector_reservation: Reservation,
 }
 
 impl Speculation {
-    /// `request` is an interactive search without an offset.
+    /// `request` is an interactive search without an offset. `vector_reservation` grows if it has
+    /// `vector_ids`.
     pub fn new(
         search: SearchCluster,
         source: Arc<Snapshot>,
         request: ReadRequest,
-        reservation: Reservation,
+        vector_reservation: Reservation,
     ) -> Self {
-        let filter = request.filter.clone();
-        let work = rank_search(search.clone(), source.clone(), request, reservation);
-        Self { search, source, filter, work: maybe_done(work.boxed()) }
+        let source_id = source.id;
+        let preparation = prepare_search(search.clone(), source, request, vector_reservation);
+        let preparation = preparation.map_ok(Arc::new).boxed().shared();
+        let ranking = {
+            let (search, preparation) = (search.clone(), preparation.clone());
+            async move {
+                let request = preparation.await?.rank_request.clone();
+                observe_phase("rank", search.rank_provisionally(request)).await
+            }
+        };
+        Self { search, source_id, preparation, ranking: maybe_done(ranking.boxed()) }
     }
 
     /// Runs the ranking until it ends. Cancelling this only suspends it.
     pub async fn run_ranking(&mut self) {
-        (&mut self.work).await
+        (&mut self.ranking).await
     }
 
-    /// Returns the exact ranking of the pinned `target`, or `None` if the search must start again.
-    pub async fn finish_on(self, target: &Arc<Snapshot>) -> Result<Option<RankedSearch<Ranking>>> {
-        let is_current = self.source.id == target.id;
+    /// Returns the arguments of [`Cursor::open_validated`] for the pinned `target`, or `None` if the
+    /// search must start again.
+    pub async fn finish_on(self, target: &Arc<Snapshot>) -> Result<Option<(ReadRequest, Ranking)>> {
+        let is_current = self.source_id == target.id;
         let (label, outcome) = match self.advance_ranking(target).await {
             outcome if is_current => ("current", outcome),
             Ok(Some(search)) => ("advanced", Ok(Some(search))),
@@ -68,35 +79,35 @@ impl Speculation {
     async fn advance_ranking(
         self,
         target: &Arc<Snapshot>,
-    ) -> Result<Option<RankedSearch<Ranking>>> {
-        let Self { search, source, filter, mut work } = self;
+    ) -> Result<Option<(ReadRequest, Ranking)>> {
+        let Self { search, preparation, mut ranking, .. } = self;
+        let prepared = preparation.await?;
         // `Err(None)` cancels the ranking as soon as it is known to be of no use.
-        let changed = search.read_changed_rows(&source, target.clone(), filter.as_deref());
-        let changed = changed.map(|outcome| outcome.map_err(Some)?.ok_or(None));
-        let ranked = async {
-            (&mut work).await;
-            std::pin::Pin::new(&mut work).take_output().expect("the future has completed")
+        let changes = search.score_changes(&prepared.rank_request, target.clone()).map(|outcome| {
+            // A row keeps its vector for as long as it is live at its address.
+            (outcome.map_err(Some)?)
+                .filter(|changes| prepared.query_rows.iter().all(|&row| changes.is_live(row)))
+                .ok_or(None)
+        });
+        let ranking = async {
+            (&mut ranking).await;
+            Pin::new(&mut ranking).take_output().expect("the future has completed").map_err(Some)
         };
-        let (changed, ranked) = match tokio::try_join!(biased; changed, ranked.map_err(Some)) {
-            Ok(outputs) => outputs,
-            Err(error) => return error.map_or(Ok(None), Err),
-        };
-        let RankedSearch { request, reservation, ranking, query_rows } = ranked;
-        // A row keeps its vector for as long as it is live at its address.
-        if !query_rows.iter().all(|&address| changed.is_live(address)) {
-            return Ok(None);
+        match tokio::try_join!(biased; changes, ranking) {
+            Ok((changes, ranking)) => {
+                Ok(ranking.advance_to(&changes)?.map(|ranking| (prepared.request.clone(), ranking)))
+            }
+            Err(error) => error.map_or(Ok(None), Err),
         }
-        let ranking = ranking.advance_to(changed).await?;
-        Ok(ranking.map(|ranking| RankedSearch { request, reservation, ranking, query_rows }))
     }
 }
 
-async fn rank_search(
+async fn prepare_search(
     search: SearchCluster,
     snapshot: Arc<Snapshot>,
     mut request: ReadRequest,
     reservation: Reservation,
-) -> Result<RankedSearch<ProvisionalRanking>> {
+) -> Result<PreparedSearch> {
     Cursor::validate_request(&snapshot.schema, &request)?;
     let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
     let query_rows =
@@ -118,6 +129,5 @@ async fn rank_search(
         priority: Priority::Interactive,
         columns: columns[1..].into(),
     };
-    let ranking = observe_phase("rank", search.rank_provisionally(rank_request)).await?;
-    Ok(RankedSearch { request, reservation, ranking, query_rows })
+    Ok(PreparedSearch { request, rank_request, query_rows, _vector_reservation: reservation })
 }

@@ -23,6 +23,9 @@ use crate::coordinator::read::tests::create_coordinator;
 
 const DIMENSION: usize = 3;
 const MAX_ID: i64 = 2000;
+/// With captions of this length, [`BULK_ROW_COUNT`] rows are too large for the coordinator to score.
+const LONG_CAPTION_LENGTH: usize = 8000;
+const BULK_ROW_COUNT: usize = 40;
 
 type Filter = (Option<&'static str>, fn(i64, &Row) -> bool);
 const FILTERS: [Filter; 5] = [
@@ -43,6 +46,7 @@ struct Row {
 struct Model {
     coordinator: Arc<Coordinator>,
     metric: Metric,
+    caption_length: usize,
     rows: BTreeMap<i64, Row>,
     barred_ids: BTreeSet<i64>,
     rng: StdRng,
@@ -50,12 +54,13 @@ struct Model {
 }
 
 impl Model {
-    async fn create(metric: Metric, seed: u64) -> Self {
+    async fn create(metric: Metric, caption_length: usize, seed: u64) -> Self {
         let mut cluster = TestCluster::start().await;
         let nodes = cluster.add_nodes(2, Some(0)).await;
         let mut model = Self {
             coordinator: create_coordinator(&cluster, &create_config()).0,
             metric,
+            caption_length,
             rows: BTreeMap::new(),
             barred_ids: BTreeSet::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -63,7 +68,7 @@ impl Model {
         };
         let definition = json!({"table": "photos", "vector_column": "embedding", "metric": metric});
         let command = WriteCommand::Create(serde_json::from_value(definition).unwrap());
-        let rows = (0..MAX_ID).step_by(10).map(|id| (id, model.generate_row())).collect();
+        let rows = (0..MAX_ID).step_by(4).map(|id| (id, model.generate_row())).collect();
         model.write_rows(command, rows).await;
         model.run_action("set_retention", json!({"versions": 1000})).await;
         model
@@ -76,7 +81,7 @@ impl Model {
 
     fn generate_row(&mut self) -> Row {
         let bucket = Some(self.rng.random_range(0..10)).filter(|&bucket| bucket < 9);
-        let caption = format!("photo {}", self.rng.random_range(100..1000));
+        let caption = format!("{:01$}", self.rng.random_range(100..1000), self.caption_length);
         Row { vector: self.generate_vector(), bucket, caption }
     }
 
@@ -194,7 +199,10 @@ impl Model {
                 ids.iter().for_each(|id| self.rows.get_mut(id).unwrap().caption = caption.clone());
             }
             11..14 => {
-                let rows = ids.iter().map(|&id| (id, self.generate_row())).collect();
+                let other_count = if self.rng.random_bool(0.6) { BULK_ROW_COUNT } else { 0 };
+                let other_ids = (self.rng.random_range(0..MAX_ID / 8) * 4..).step_by(4);
+                let ids = ids.iter().copied().chain(other_ids.take(other_count));
+                let rows = ids.map(|id| (id, self.generate_row())).collect();
                 self.upsert_rows(rows).await;
             }
             // Copies tie with their rows, and rank just before or after them.
@@ -217,12 +225,14 @@ impl Model {
     /// there is none, so that the search would be ranked again.
     async fn verify_advance(&self, source: &Arc<Snapshot>, request: &ReadRequest) -> bool {
         let (search, target) = (self.coordinator.search.clone(), self.read_snapshot().await);
-        let reservation = self.coordinator.reserve_memory(TokenId::generate(), 0).unwrap();
+        let reserve_memory = || self.coordinator.reserve_memory(TokenId::generate(), 0).unwrap();
         let speculation =
-            Speculation::new(search.clone(), source.clone(), request.clone(), reservation);
-        let Some(ranked) = speculation.finish_on(&target).await.unwrap() else { return false };
-        let (reservation, ranking) = (ranked.reservation, Some(ranked.ranking));
-        let opening = Cursor::open_validated(search, target, ranked.request, reservation, ranking);
+            Speculation::new(search.clone(), source.clone(), request.clone(), reserve_memory());
+        let Some((resolved, ranking)) = speculation.finish_on(&target).await.unwrap() else {
+            return false;
+        };
+        let opening =
+            Cursor::open_validated(search, target, resolved, reserve_memory(), Some(ranking));
         let (cursor, mut block) = opening.await.unwrap();
 
         let mut rankings = self.rank_rows(request);
@@ -273,8 +283,10 @@ fn create_request(k: usize) -> ReadRequest {
 #[tokio::test(flavor = "multi_thread")]
 async fn advanced_rankings_equal_brute_force() {
     let step_count = 100;
-    for (seed, metric) in (1..).zip([Metric::Dot, Metric::Cosine, Metric::L2]) {
-        let (mut model, mut advanced_count) = (Model::create(metric, seed).await, 0);
+    let cases = [(Metric::Dot, 3), (Metric::Cosine, 3), (Metric::L2, LONG_CAPTION_LENGTH)];
+    for (seed, (metric, caption_length)) in (1..).zip(cases) {
+        let (mut model, mut advanced_count) =
+            (Model::create(metric, caption_length, seed).await, 0);
         let mut earlier = (model.read_snapshot().await.id.version, model.rows.clone());
         for _ in 0..step_count {
             let (source, source_rows) = (model.read_snapshot().await, model.rows.clone());
@@ -301,8 +313,31 @@ async fn advanced_rankings_equal_brute_force() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nodes_rank_the_segments_of_large_changes() {
+    let mut model = Model::create(Metric::Dot, LONG_CAPTION_LENGTH, 5).await;
+    let upsert_range = async |model: &mut Model, first_id: i64, row_count: usize| {
+        let rows = (first_id..).take(row_count).map(|id| (id, model.generate_row())).collect();
+        model.upsert_rows(rows).await;
+    };
+    upsert_range(&mut model, MAX_ID, 20).await;
+    let source = model.read_snapshot().await;
+    // One patched row makes all earlier hits of its segment count as changed.
+    model.run_action("update", json!({"ids": [MAX_ID], "values": {"bucket": -1}})).await;
+    model.rows.get_mut(&MAX_ID).unwrap().bucket = Some(-1);
+    assert!(model.read_snapshot().await.segments.iter().any(|entry| !entry.patches.is_empty()));
+    upsert_range(&mut model, -100, BULK_ROW_COUNT).await;
+    for _ in 0..50 {
+        let request = ReadRequest { vector_ids: None, ..model.generate_request() };
+        let request = ReadRequest { vectors: Some(vec![model.generate_vector(); 2]), ..request };
+        assert!(model.verify_advance(&source, &request).await);
+    }
+    upsert_range(&mut model, -200, BULK_ROW_COUNT).await;
+    assert!(!model.verify_advance(&source, &create_request(10)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn search_is_repeated_only_if_its_hits_and_the_changed_rows_do_not_suffice() {
-    let (mut model, request) = (Model::create(Metric::L2, 4).await, create_request(10));
+    let (mut model, request) = (Model::create(Metric::L2, 3, 4).await, create_request(10));
     let source = model.read_snapshot().await;
     let ids = model.rank_rows(&request)[0].iter().map(|row| row.1).collect_vec();
     model.delete_rows(&ids[..4]).await;
