@@ -8,10 +8,11 @@ mod roofline;
 mod traffic;
 mod workload;
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pinrank_index::{Kernel, ScanQuery, ScanTarget, Scanner};
 
@@ -32,6 +33,10 @@ struct Options {
     /// The minimum measuring time for each workload.
     #[arg(long, default_value_t = 1.0)]
     seconds: f64,
+    /// Instead, read workload indexes from standard input, and print the seconds of each one's next
+    /// call. benchmarks/compare_scanners.py uses this.
+    #[arg(long)]
+    lockstep: bool,
     /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
     /// 5%, 50%, 1%, 85% and 15% in turn), :editors (40 filters, of which 32 match over half the
     /// rows), :traffic (the new and recurring filters and deletions of pinrank-bench), :distant (similar queries, and a filter without their best 10%), :foreign (queries
@@ -45,9 +50,12 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let thread_count = options.threads.unwrap_or_else(rayon::current_num_threads);
     let dataset = Dataset::create(&options.dataset)?;
+    let scanner = Scanner::new(thread_count);
+    if options.lockstep {
+        return run_requested_calls(&scanner, &dataset, &options.workloads);
+    }
     println!("kernel {}, {thread_count} threads", Kernel::get_default());
     roofline::print_limits(thread_count, &dataset);
-    let scanner = Scanner::new(thread_count);
     println!("{:<25}ms/call G pairs/s/core    (worst-best)   refined  rescored  retries", "");
     let attributes = Default::default();
     for workload in &options.workloads {
@@ -58,6 +66,34 @@ fn main() -> Result<()> {
     Ok(())
 }
 
+/// Prints, for each workload index on standard input, a call's seconds and a hash of its hits.
+fn run_requested_calls(scanner: &Scanner, dataset: &Dataset, workloads: &[Workload]) -> Result<()> {
+    let attributes = Default::default();
+    let queries = workloads.iter().map(|workload| workload.create_queries(dataset, &attributes));
+    let (queries, mut calls) = (Vec::from_iter(queries), Vec::new());
+    for (queries, workload) in queries.iter().zip(workloads) {
+        check_first_query(scanner, queries, workload.query_count)?;
+        calls.push(queries.iter_calls(workload.query_count));
+    }
+    println!("ready");
+    for line in std::io::stdin().lines() {
+        let calls = calls.get_mut(line?.parse::<usize>()?).context("no workload has this index")?;
+        let (call, start) = (calls.next().expect("calls never end"), Instant::now());
+        let results = scanner.rank(&call);
+        let (seconds, mut hasher) = (start.elapsed().as_secs_f64(), DefaultHasher::new());
+        results.iter().flatten().for_each(|hit| (hit.id, hit.score.to_bits()).hash(&mut hasher));
+        println!("{seconds} {}", hasher.finish());
+    }
+    Ok(())
+}
+
+fn check_first_query(scanner: &Scanner, queries: &Queries, query_count: usize) -> Result<()> {
+    let first_call = queries.iter_calls(query_count).next().expect("calls never end");
+    let ids = Vec::from_iter(scanner.rank(&first_call)[0].iter().map(|hit| hit.id));
+    ensure!(ids == queries.expected_ids, "query 0 differs from brute force");
+    Ok(())
+}
+
 fn measure_workload(
     scanner: &Scanner,
     thread_count: usize,
@@ -65,10 +101,7 @@ fn measure_workload(
     (workload, queries): (&Workload, Queries),
     duration: Duration,
 ) -> Result<()> {
-    let first_call = queries.iter_calls(workload.query_count).next().expect("calls never end");
-    let ids = Vec::from_iter(scanner.rank(&first_call)[0].iter().map(|hit| hit.id));
-    ensure!(ids == queries.expected_ids, "query 0 differs from brute force");
-
+    check_first_query(scanner, &queries, workload.query_count)?;
     let counter_names = ["refined_rows", "rescored_rows", "threshold_retries"];
     let initial_counts = counter_names.map(read_counter);
     let (start, mut seconds) = (Instant::now(), Vec::new());
