@@ -19,6 +19,8 @@ pub const MAX_TILE_CLUSTERS: usize = 8;
 pub const MAX_STAGED_MEMBERS: usize = 256;
 /// The 32-bit values of a line.
 pub const LINE_LANES: usize = 16;
+/// The values among which one permutation of AVX2 selects.
+pub const TABLE_LANES: usize = 8;
 /// The vectors that [`super::Kernel::multiply_columns`] and `project_vectors` take at once.
 pub const PRODUCT_ROWS: usize = 8;
 

@@ -80,9 +80,9 @@ impl<'a> BlockBounds<'a> {
         let cluster_count = (last.first_cluster + last.cluster_count) as usize - first_cluster;
         let cluster_stride = cluster_count.next_multiple_of(PRODUCT_ROWS) + MAX_TILE_CLUSTERS;
         prefetch_elements(summaries);
-        prefetch_elements(
-            &clusters.pieces[summaries[0].first_piece as usize..last.first_piece as usize],
-        );
+        let pieces = summaries[0].first_piece as usize..last.first_piece as usize;
+        prefetch_elements(&clusters.pieces[pieces.clone()]);
+        clusters.anchors.prefetch_keys(pieces);
         let line_count = queries.lanes.len();
         buffers.work = BoundWork::default();
         buffers.min_keys.resize(cluster_stride, Lanes::default());
@@ -178,7 +178,7 @@ impl<'a> BlockBounds<'a> {
         deviations: f32,
     ) {
         let Self { clusters, queries, first_cluster, .. } = *self;
-        let QueryLanes { bias_weights, norm_weights, error_weights, spreads, .. } =
+        let QueryLanes { bias_weights, key_indexes, key_weights, bias_rests, norm_rests, error_weights, spreads, .. } =
             queries.lanes[line];
         let last_bit = 1_u32 << (clusters.stage_count() - 1);
         let deviation_slope = DEVIATIONS_PER_HALVING / (1 << (f32::MANTISSA_DIGITS - 1)) as f32;
@@ -186,7 +186,7 @@ impl<'a> BlockBounds<'a> {
             -SPREAD_OVERLAP * deviations * spreads[clusters.stage_count() / 2][lane]
         });
         let negated_halves =
-            compute_lanes(|lane| -(bias_weights[0][lane] + bias_weights[1][lane]) / 2.0);
+            compute_lanes(|lane| -bias_weights[lane] / 2.0);
         let half_magnitudes = negated_halves.map(f32::abs);
         let BoundBuffers { stages, min_keys, .. } = &mut *self.buffers;
         let outputs = stages.chunks_exact_mut(queries.lanes.len());
@@ -196,15 +196,17 @@ impl<'a> BlockBounds<'a> {
                 &clusters.pieces[summary.first_piece as usize..][..summary.cluster_count as usize];
             let mut excess = [if summary.unbounded_rows == 0 { -1.0 } else { 0.0 }; LINE_LANES];
             let mut slack = [f32::MAX; LINE_LANES];
-            for (piece, min_keys) in
-                pieces.iter().zip(&min_keys[summary.first_cluster as usize - first_cluster..])
-            {
+            let min_keys = &min_keys[summary.first_cluster as usize - first_cluster..];
+            for (index, (piece, min_keys)) in pieces.iter().zip(min_keys).enumerate() {
+                let piece_index = summary.first_piece as usize + index;
+                let keys = clusters.anchors.select_keys(kernel, (piece_index, piece.max_key), &key_indexes);
                 for lane in 0..LINE_LANES {
                     let bound =
-                        kernel.multiply_add(bias_weights[0][lane], piece.max_key, -min_keys[lane]);
-                    let bound = kernel.multiply_add(bias_weights[1][lane], piece.min_bias, bound);
-                    let bound = kernel.multiply_add(norm_weights[0][lane], piece.max_norm, bound);
-                    let bound = kernel.multiply_add(norm_weights[1][lane], piece.min_norm, bound);
+                        kernel.multiply_add(key_weights[lane], keys[lane], -min_keys[lane]);
+                    let bound = kernel.multiply_add(bias_rests[0][lane], piece.max_bias, bound);
+                    let bound = kernel.multiply_add(bias_rests[1][lane], piece.min_bias, bound);
+                    let bound = kernel.multiply_add(norm_rests[0][lane], piece.max_norm, bound);
+                    let bound = kernel.multiply_add(norm_rests[1][lane], piece.min_norm, bound);
                     excess[lane] = select_max(bound, excess[lane]);
                     let radius = half_magnitudes[lane] * (piece.max_bias - piece.min_bias);
                     let radius = select_max(

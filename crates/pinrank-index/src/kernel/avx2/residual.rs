@@ -8,7 +8,7 @@ use super::add_products;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
-    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS,
+    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TABLE_LANES, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS,
     portable,
 };
 use crate::memory::Line;
@@ -169,4 +169,11 @@ pub fn project_vectors(
         *output = sums;
     }
     cast(output)
+}
+
+#[target_feature(enable = "avx2")]
+#[inline]
+pub fn look_up_lanes(table: &[f32; TABLE_LANES], indexes: &[u32; LINE_LANES]) -> [f32; LINE_LANES] {
+    let [low, high]: [__m256i; 2] = cast(*indexes);
+    cast([_mm256_permutevar8x32_ps(cast(*table), low), _mm256_permutevar8x32_ps(cast(*table), high)])
 }

@@ -8,7 +8,7 @@ use super::BYTE_INDEXES;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, WIDE_STEPS,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TABLE_LANES, WIDE_STEPS,
     portable,
 };
 use crate::memory::{LINE_BYTES, Line};
@@ -175,4 +175,10 @@ pub fn project_vectors(
         }
     }
     cast(sums)
+}
+
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub fn look_up_lanes(table: &[f32; TABLE_LANES], indexes: &[u32; LINE_LANES]) -> [f32; LINE_LANES] {
+    cast(_mm512_permutexvar_ps(cast(*indexes), _mm512_zextps256_ps512(cast(*table))))
 }
