@@ -1,6 +1,6 @@
 //! The queries of a pass, quantized for a segment's centroids and residuals.
 
-use bytemuck::{Zeroable, cast_slice_mut};
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
 use super::ClusterCodes;
 use super::anchors::Decomposition;
@@ -21,6 +21,7 @@ pub struct ClusterQueries {
     pub(super) terms: Vec<[StageTerms; MAX_STAGE_COUNT]>,
     /// For each query, the codes of each step.
     pub(super) codes: Vec<[i32; 2]>,
+    pub(super) code_stride: u16,
     /// For each line of queries, their 8-bit codes for the centroids.
     pub(super) columns: Vec<Line>,
     pub(super) lanes: Vec<QueryLanes>,
@@ -66,6 +67,7 @@ impl ClusterQueries {
         let mut encoded = Self {
             terms: Vec::with_capacity(queries.len()),
             codes: vec![[0; 2]; queries.len() * axis_count / STEP_AXES],
+            code_stride: (axis_count / STEP_AXES) as u16,
             columns: vec![Line::zeroed(); line_count * group_count],
             lanes: vec![QueryLanes::zeroed(); line_count],
             units: Vec::with_capacity(queries.len()),
@@ -75,8 +77,12 @@ impl ClusterQueries {
         let inputs = directions.chunks(dimension).zip(components.chunks(axis_count));
         for (index, (direction, components)) in inputs.enumerate() {
             let (query, norm) = (&queries[index], norms[index]);
-            let keys_per_score =
-                encoded.append_query(clusters, (query, norm), (direction, components), &mut scratch);
+            let keys_per_score = encoded.append_query(
+                clusters,
+                (query, norm),
+                (direction, components),
+                &mut scratch,
+            );
             let (line, lane) = (index / LINE_LANES, index % LINE_LANES);
             let columns = (&mut encoded.columns[line * group_count..][..group_count], lane);
             let code =
@@ -88,6 +94,14 @@ impl ClusterQueries {
                 lanes[lane] = (weight * keys_per_score) as f32;
             }
             lanes.zero_dots[lane] = code.zero_dot;
+        }
+        if kernel.has_narrow_sums() {
+            let mut repeated = vec![[0; 2]; 2 * encoded.codes.len()];
+            let outputs = cast_slice_mut::<_, u32>(&mut repeated).iter_mut();
+            for (output, &pair) in outputs.zip(cast_slice::<_, u16>(&encoded.codes)) {
+                *output = u32::from(pair) * 0x0001_0001;
+            }
+            (encoded.codes, encoded.code_stride) = (repeated, 2 * encoded.code_stride);
         }
         encoded
     }

@@ -8,8 +8,8 @@ use super::BYTE_INDEXES;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TABLE_LANES, WIDE_STEPS,
-    portable,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TABLE_LANES,
+    WIDE_STEPS, portable,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -18,7 +18,7 @@ pub fn scan_residuals(
     tile: &ResidualTile,
     queries: &ResidualQueries,
     members: &StagedMembers,
-    words: &mut [u64],
+    (words, _): (&mut [u64], &mut [Line]),
     prefetcher: StepPrefetcher,
 ) {
     bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
