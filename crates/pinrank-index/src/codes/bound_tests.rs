@@ -84,7 +84,7 @@ fn check_cluster_bounds(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) {
     let sample_count = *[3, 20, rows.len(), rows.len()].choose(rng).unwrap();
     let past_queries = &linear_queries[..*[0, 1, queries.len()].choose(rng).unwrap()];
     let (clusters, order) =
-        ClusterCodes::build((&codes, &vectors), sample_count, (past_queries, true)).unwrap();
+        ClusterCodes::build((&codes, &vectors), sample_count, past_queries).unwrap();
     for (vector, query) in queries.iter().zip(&linear_queries) {
         let scores = Vec::from_iter(rows.iter().map(|row| compute_score(metric, vector, row)));
         // The bounds of the best rows are the tightest, and only their tiles may be skipped.

@@ -5,8 +5,8 @@ use std::array;
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, FloatLanes, GROUP_DIMENSIONS, InstructionSet, Kernel,
     LINE_LANES, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, ResidualQueries, ResidualQuery,
-    ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TABLE_LANES, TILE_ROWS, Tile,
-    TileQuery, TileTerms, WIDE_STEPS, locate_row, write_tile_row,
+    ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TILE_ROWS, Tile, TileQuery,
+    TileTerms, WIDE_STEPS, locate_row, write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{LINE_BYTES, Line, prefetch_elements};
@@ -127,7 +127,7 @@ pub fn scan_residuals(
     tile: &ResidualTile,
     queries: &ResidualQueries,
     members: &StagedMembers,
-    (words, _): (&mut [u64], &mut [Line]),
+    words: &mut [u64],
     mut prefetcher: StepPrefetcher,
 ) {
     prefetcher.prefetch_steps(members.step_count);
@@ -243,8 +243,4 @@ pub fn project_vectors(
         }
         FloatLanes(sums)
     })
-}
-
-pub fn look_up_lanes(table: &[f32; TABLE_LANES], indexes: &[u32; LINE_LANES]) -> [f32; LINE_LANES] {
-    indexes.map(|index| table[index as usize])
 }

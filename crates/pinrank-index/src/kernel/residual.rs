@@ -3,7 +3,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{GROUP_DIMENSIONS, GROUP_LINES, TILE_ROWS};
+use super::{GROUP_DIMENSIONS, GROUP_LINES, QUERY_GROUP, TILE_ROWS};
 use crate::memory::{LINE_BYTES, Line, prefetch_element, prefetch_elements};
 
 /// The axes whose 4-bit codes share a 32-bit lane. The low nibbles hold the first four.
@@ -19,8 +19,6 @@ pub const MAX_TILE_CLUSTERS: usize = 8;
 pub const MAX_STAGED_MEMBERS: usize = 256;
 /// The 32-bit values of a line.
 pub const LINE_LANES: usize = 16;
-/// The values among which one permutation of AVX2 selects.
-pub const TABLE_LANES: usize = 8;
 /// The vectors that [`super::Kernel::multiply_columns`] and `project_vectors` take at once.
 pub const PRODUCT_ROWS: usize = 8;
 
@@ -65,8 +63,7 @@ pub struct ResidualQueries<'a> {
     /// The steps of each stage, with those of the wide axes.
     pub step_counts: &'a [usize],
     terms: &'a [[StageTerms; MAX_STAGE_COUNT]],
-    /// For each query and each step, its signed codes. With [`super::Kernel::has_narrow_sums`], each
-    /// pair of codes is repeated, so that it is broadcast by a load.
+    /// For each query and each step, its signed codes.
     codes: &'a [[i32; 2]],
     code_stride: usize,
     /// From the multiple of `min_key_stride` of each query, its minimum key for each cluster.
@@ -82,8 +79,8 @@ pub struct ResidualQuery<'a> {
     pub min_keys: &'a [i16; MAX_TILE_CLUSTERS],
 }
 
-/// The queries for which a tile is bounded, by decreasing stage. Each group is bounded at the stage of
-/// its first.
+/// The queries for which a tile is bounded, by decreasing stage. Each group of [`QUERY_GROUP`] is
+/// bounded at the stage of its first.
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct StagedMembers {
@@ -94,8 +91,6 @@ pub struct StagedMembers {
     pub count: usize,
     /// The sum of the steps of all groups.
     pub step_count: usize,
-    /// The base 2 logarithm of a group's size.
-    pub group_bits: u32,
 }
 
 impl Default for StagedMembers {
@@ -112,16 +107,15 @@ impl StagedMembers {
     /// Counts `member_count` more members, whose stage has `step_count` steps.
     #[inline(always)]
     pub fn count_members(&mut self, member_count: usize, step_count: usize) {
-        let count_groups = |count: usize| (count + (1 << self.group_bits) - 1) >> self.group_bits;
-        let group_count = count_groups(self.count + member_count) - count_groups(self.count);
+        let previous_groups = self.count.div_ceil(QUERY_GROUP);
         self.count += member_count;
-        self.step_count += group_count * step_count;
+        self.step_count += (self.count.div_ceil(QUERY_GROUP) - previous_groups) * step_count;
     }
 
     /// Returns the stage at which the member at `index` is bounded.
     #[inline(always)]
     pub fn get_stage_index(&self, index: usize) -> usize {
-        let member = self.members[index & usize::MAX << self.group_bits];
+        let member = self.members[index / QUERY_GROUP * QUERY_GROUP];
         self.stage_bits[usize::from(member)].trailing_zeros() as usize
     }
 }
@@ -139,11 +133,11 @@ impl<'a> ResidualQueries<'a> {
     #[inline(always)]
     pub fn new(
         step_counts: &'a [usize],
-        terms: &'a [[StageTerms; MAX_STAGE_COUNT]],
-        (codes, code_stride): (&'a [[i32; 2]], u16),
+        (terms, codes): (&'a [[StageTerms; MAX_STAGE_COUNT]], &'a [[i32; 2]]),
         (min_keys, min_key_stride): (&'a [i16], u32),
     ) -> Self {
-        let (code_stride, min_key_stride) = (usize::from(code_stride), min_key_stride as usize);
+        let (code_stride, min_key_stride) =
+            (step_counts[step_counts.len() - 1] as u16 as usize, min_key_stride as usize);
         let terms = &terms[..terms.len().clamp(1, MAX_STAGED_MEMBERS)];
         assert!(terms.len() * code_stride <= codes.len());
         assert!((terms.len() - 1) * min_key_stride + MAX_TILE_CLUSTERS <= min_keys.len());

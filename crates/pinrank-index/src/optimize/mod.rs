@@ -84,11 +84,9 @@ fn build_prefilter(
     let mut options =
         vec![(probe.estimate_cost(&sample_codes.frame, &nibbles, tile_count), nibbles)];
     let mut order = None;
-    if let Some((mut clusters, cluster_order)) = ClusterCodes::build(
-        (&codes, index.vectors.components()),
-        SAMPLE_ROWS,
-        (&queries, axis.is_some()),
-    ) {
+    if let Some((mut clusters, cluster_order)) =
+        ClusterCodes::build((&codes, index.vectors.components()), SAMPLE_ROWS, &queries)
+    {
         clusters.typical_axis_count = probe.count_axes(frame, &clusters);
         // Residuals that need nearly all axes cost about as much as 4-bit codes, and take more memory.
         if clusters.typical_axis_count <= dimension * 7 / 8 {

@@ -3,14 +3,15 @@
 use std::array;
 use std::ops::Range;
 
-use bytemuck::{Zeroable, cast_slice};
+use bytemuck::cast_slice;
 
 use super::lanes::{Lanes, compute_lanes, round_value, select_max, select_min};
 use super::queries::QueryLanes;
 use super::{ClusterCodes, ClusterQueries, SelectedCounts};
 use crate::kernel::{
     Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
-    ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, StepPrefetcher, TILE_ROWS,
+    QUERY_GROUP, ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, StepPrefetcher,
+    TILE_ROWS, WIDE_STEPS,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -37,7 +38,6 @@ pub struct BoundBuffers {
     stage_unions: Vec<u8>,
     members: StagedMembers,
     words: Vec<u64>,
-    scratch: Vec<Line>,
     kept_indexes: Vec<u32>,
     /// The work of the latest block.
     pub work: BoundWork,
@@ -80,16 +80,15 @@ impl<'a> BlockBounds<'a> {
         let cluster_count = (last.first_cluster + last.cluster_count) as usize - first_cluster;
         let cluster_stride = cluster_count.next_multiple_of(PRODUCT_ROWS) + MAX_TILE_CLUSTERS;
         prefetch_elements(summaries);
-        let pieces = summaries[0].first_piece as usize..last.first_piece as usize;
-        prefetch_elements(&clusters.pieces[pieces.clone()]);
-        clusters.anchors.prefetch_keys(pieces);
+        prefetch_elements(
+            &clusters.pieces[summaries[0].first_piece as usize..last.first_piece as usize],
+        );
         let line_count = queries.lanes.len();
         buffers.work = BoundWork::default();
         buffers.min_keys.resize(cluster_stride, Lanes::default());
         buffers.narrow_min_keys.resize(line_count * LINE_LANES * cluster_stride, 0);
         buffers.stages.resize(tiles.len() * line_count, [0; LINE_LANES]);
         buffers.words.resize(MAX_STAGED_MEMBERS, 0);
-        buffers.scratch.resize(clusters.quantizer.scales.len(), Line::zeroed());
         buffers.kept_indexes.resize(MAX_STAGED_MEMBERS + SPARE_INDEXES, 0);
         let mut bounds =
             Self { kernel, clusters, queries, tiles, first_cluster, cluster_stride, buffers };
@@ -179,22 +178,15 @@ impl<'a> BlockBounds<'a> {
         deviations: f32,
     ) {
         let Self { clusters, queries, first_cluster, .. } = *self;
-        let QueryLanes {
-            bias_weights,
-            key_indexes,
-            key_weights,
-            bias_rests,
-            norm_rests,
-            error_weights,
-            spreads,
-            ..
-        } = queries.lanes[line];
+        let QueryLanes { bias_weights, norm_weights, error_weights, spreads, .. } =
+            queries.lanes[line];
         let last_bit = 1_u32 << (clusters.stage_count() - 1);
         let deviation_slope = DEVIATIONS_PER_HALVING / (1 << (f32::MANTISSA_DIGITS - 1)) as f32;
         let overlaps = compute_lanes(|lane| {
             -SPREAD_OVERLAP * deviations * spreads[clusters.stage_count() / 2][lane]
         });
-        let negated_halves = compute_lanes(|lane| -bias_weights[lane] / 2.0);
+        let negated_halves =
+            compute_lanes(|lane| -(bias_weights[0][lane] + bias_weights[1][lane]) / 2.0);
         let half_magnitudes = negated_halves.map(f32::abs);
         let BoundBuffers { stages, min_keys, .. } = &mut *self.buffers;
         let outputs = stages.chunks_exact_mut(queries.lanes.len());
@@ -204,20 +196,15 @@ impl<'a> BlockBounds<'a> {
                 &clusters.pieces[summary.first_piece as usize..][..summary.cluster_count as usize];
             let mut excess = [if summary.unbounded_rows == 0 { -1.0 } else { 0.0 }; LINE_LANES];
             let mut slack = [f32::MAX; LINE_LANES];
-            let min_keys = &min_keys[summary.first_cluster as usize - first_cluster..];
-            for (index, (piece, min_keys)) in pieces.iter().zip(min_keys).enumerate() {
-                let piece_index = summary.first_piece as usize + index;
-                let keys = clusters.anchors.select_keys(
-                    kernel,
-                    (piece_index, piece.max_key),
-                    &key_indexes,
-                );
+            for (piece, min_keys) in
+                pieces.iter().zip(&min_keys[summary.first_cluster as usize - first_cluster..])
+            {
                 for lane in 0..LINE_LANES {
-                    let bound = kernel.multiply_add(key_weights[lane], keys[lane], -min_keys[lane]);
-                    let bound = kernel.multiply_add(bias_rests[0][lane], piece.max_bias, bound);
-                    let bound = kernel.multiply_add(bias_rests[1][lane], piece.min_bias, bound);
-                    let bound = kernel.multiply_add(norm_rests[0][lane], piece.max_norm, bound);
-                    let bound = kernel.multiply_add(norm_rests[1][lane], piece.min_norm, bound);
+                    let bound =
+                        kernel.multiply_add(bias_weights[0][lane], piece.max_key, -min_keys[lane]);
+                    let bound = kernel.multiply_add(bias_weights[1][lane], piece.min_bias, bound);
+                    let bound = kernel.multiply_add(norm_weights[0][lane], piece.max_norm, bound);
+                    let bound = kernel.multiply_add(norm_weights[1][lane], piece.min_norm, bound);
                     excess[lane] = select_max(bound, excess[lane]);
                     let radius = half_magnitudes[lane] * (piece.max_bias - piece.min_bias);
                     let radius = select_max(
@@ -315,16 +302,8 @@ impl<'a> BlockBounds<'a> {
         output: &mut Vec<(u32, u64)>,
     ) {
         let Self { kernel, clusters, queries, cluster_stride, .. } = *self;
-        let BoundBuffers {
-            narrow_min_keys,
-            stages,
-            members,
-            words,
-            scratch,
-            kept_indexes,
-            work,
-            ..
-        } = &mut *self.buffers;
+        let BoundBuffers { narrow_min_keys, stages, members, words, kept_indexes, work, .. } =
+            &mut *self.buffers;
         let (segment_tile, last_stage) =
             (self.tiles.start + tile_index, clusters.stage_count() - 1);
         let (tile, summary) = (clusters.get_tile(segment_tile), &clusters.summaries[segment_tile]);
@@ -334,10 +313,9 @@ impl<'a> BlockBounds<'a> {
             let first_member = call * MAX_STAGED_MEMBERS;
             let queries = ResidualQueries::new(
                 &clusters.quantizer.step_counts,
-                &queries.terms[first_member..],
                 (
-                    &queries.codes[first_member * usize::from(queries.code_stride)..],
-                    queries.code_stride,
+                    &queries.terms[first_member..],
+                    &queries.codes[first_member * (WIDE_STEPS + tile.steps.len())..],
                 ),
                 (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
             );
@@ -345,18 +323,9 @@ impl<'a> BlockBounds<'a> {
             while members.count > 0 {
                 let words = &mut words[..members.count];
                 let step_count = members.step_count;
-                let prefetcher = StepPrefetcher::new(
-                    std::mem::take(&mut upcoming),
-                    step_count
-                        + if kernel.has_narrow_sums() {
-                            queries.step_counts[members.get_stage_index(0)]
-                        } else {
-                            0
-                        },
-                );
-                kernel.scan_residuals(&tile, &queries, members, (words, scratch), prefetcher);
-                work.axis_count +=
-                    step_count * STEP_AXES * members.count.min(1 << members.group_bits);
+                let prefetcher = StepPrefetcher::new(std::mem::take(&mut upcoming), step_count);
+                kernel.scan_residuals(&tile, &queries, members, words, prefetcher);
+                work.axis_count += step_count * STEP_AXES * members.count.min(QUERY_GROUP);
                 if summary.unbounded_rows != 0 {
                     words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
                 }

@@ -2,7 +2,6 @@
 
 use bytemuck::{Zeroable, cast_slice_mut};
 
-use super::anchors::Anchors;
 use super::basis::DIMENSIONS;
 use super::centroids::Centroids;
 use super::kmeans::Clustering;
@@ -21,12 +20,11 @@ const PREFETCH_ROWS: usize = 4;
 impl ClusterCodes {
     /// Returns the codes of `vectors` and their order, or `None` if the dimension is out of range or
     /// no basis was found. `codes` are those of `vectors` in the same order. The axes and scales are
-    /// fitted to at most `sample_count` rows, and to `queries`. Only queries that `are_sampled` from
-    /// real ones give anchors, because structures that are fitted to rows are stored.
+    /// fitted to at most `sample_count` rows, and to `queries`.
     pub fn build(
         (codes, vectors): (&RowCodes, &[f32]),
         sample_count: usize,
-        (queries, are_sampled): (&[LinearQuery], bool),
+        queries: &[LinearQuery],
     ) -> Option<(Self, RowOrder)> {
         let (frame, dimension) = (&codes.frame, codes.frame.dimension());
         if !DIMENSIONS.contains(&dimension) {
@@ -49,7 +47,6 @@ impl ClusterCodes {
             cluster_starts: (0..=cluster_order.len()).map(find_start).collect(),
             lines: allocate_zeroed(slots.len().div_ceil(TILE_ROWS) * count_tile_lines(&quantizer)),
             typical_axis_count: dimension,
-            anchors: Anchors::fit(&quantizer, if are_sampled { queries } else { &[] }),
             quantizer,
             centroids: centroids.select_centroids(&cluster_order),
             norm_weight,
@@ -83,7 +80,6 @@ impl ClusterCodes {
         let steps: &mut [[[u8; 4]; TILE_ROWS]] = cast_slice_mut(steps);
         let first_piece = self.pieces.len();
         self.pieces.resize(first_piece + cluster_count as usize, Piece::EMPTY);
-        self.anchors.resize_pieces(self.pieces.len());
         let mut summary = TileSummary {
             first_cluster,
             cluster_count,
@@ -117,9 +113,7 @@ impl ClusterCodes {
             }
             other_terms[0].0[row] = (terms.scale * FRACTION_UNIT) as i16;
             other_terms[1].0[row] = (terms.bias * FRACTION_UNIT).round_ties_even() as i16;
-            let piece_index = first_piece + tile_cluster;
-            self.pieces[piece_index].add_row(&terms, self.norm_weight as f32);
-            self.anchors.add_row((piece_index, self.pieces[piece_index].max_key), input.0, &terms);
+            self.pieces[first_piece + tile_cluster].add_row(&terms, self.norm_weight as f32);
             self.max_code_norms =
                 [0, 1].map(|width| self.max_code_norms[width].max(terms.code_norms[width].into()));
             summary.add_row(&terms);

@@ -1,6 +1,5 @@
 //! Rows as centroids and 4-bit residuals, in the order of their clusters.
 
-mod anchors;
 mod basis;
 mod bounds;
 mod build;
@@ -15,7 +14,6 @@ mod ranking;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 
-use self::anchors::Anchors;
 pub use self::bounds::{BlockBounds, BoundBuffers, BoundWork};
 use self::centroids::Centroids;
 pub use self::counts::SelectedCounts;
@@ -45,7 +43,6 @@ pub struct ClusterCodes {
     cluster_starts: Vec<u32>,
     summaries: Vec<TileSummary>,
     pieces: Vec<Piece>,
-    anchors: Anchors,
     /// The fields of each [`ResidualTile`] in order, so that each stage reads adjacent lines.
     lines: Vec<Line>,
 }
@@ -84,7 +81,6 @@ implement_stored!(ClusterCodes {
     cluster_starts,
     summaries,
     pieces,
-    anchors,
     lines
 });
 
@@ -95,11 +91,6 @@ impl ClusterCodes {
 
     pub fn cluster_count(&self) -> usize {
         self.centroids.terms.len()
-    }
-
-    #[cfg(test)]
-    pub fn anchor_count(&self) -> usize {
-        self.anchors.anchor_count()
     }
 
     pub fn tile_count(&self) -> usize {
@@ -115,7 +106,6 @@ impl ClusterCodes {
             + size_of_val(&*self.cluster_starts)
             + size_of_val(&*self.summaries)
             + size_of_val(&*self.pieces)
-            + self.anchors.memory_bytes()
             + self.centroids.memory_bytes()
             + self.quantizer.basis.memory_bytes()
     }

@@ -1,9 +1,8 @@
 //! The queries of a pass, quantized for a segment's centroids and residuals.
 
-use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Zeroable, cast_slice_mut};
 
 use super::ClusterCodes;
-use super::anchors::Decomposition;
 use super::lanes::{ColumnCode, Lanes, find_max_magnitude, round_value, sum_lanes, sum_squares};
 use super::quantizer::{CodeWidth, ERROR_SLACK, NORM_SLACK, WIDTHS, split_widths};
 use crate::codes::{LinearQuery, compute_dot, power_of_two};
@@ -21,7 +20,6 @@ pub struct ClusterQueries {
     pub(super) terms: Vec<[StageTerms; MAX_STAGE_COUNT]>,
     /// For each query, the codes of each step.
     pub(super) codes: Vec<[i32; 2]>,
-    pub(super) code_stride: u16,
     /// For each line of queries, their 8-bit codes for the centroids.
     pub(super) columns: Vec<Line>,
     pub(super) lanes: Vec<QueryLanes>,
@@ -36,14 +34,10 @@ pub(super) struct QueryLanes {
     /// The weights of a centroid's product, bias and norm.
     pub centroid_weights: [Lanes; 3],
     pub zero_dots: [i32; LINE_LANES],
-    pub bias_weights: Lanes,
-    /// Which of a piece's largest keys the tile bound uses, and its weight, which is not negative.
-    pub key_indexes: [u32; LINE_LANES],
-    pub key_weights: Lanes,
-    /// The positive and the negative part of the bias weight, apart from its share in that key.
-    pub bias_rests: [Lanes; 2],
-    /// The same parts of the weight of a row's norm.
-    pub norm_rests: [Lanes; 2],
+    /// The positive and the negative part of the bias weight.
+    pub bias_weights: [Lanes; 2],
+    /// The same parts of the weight of a row's norm, apart from its share in `Piece::max_key`.
+    pub norm_weights: [Lanes; 2],
     pub error_weights: [Lanes; MAX_STAGE_COUNT],
     /// For each stage, the standard deviation of the product of a row with the scale 1.
     pub spreads: [Lanes; MAX_STAGE_COUNT],
@@ -67,7 +61,6 @@ impl ClusterQueries {
         let mut encoded = Self {
             terms: Vec::with_capacity(queries.len()),
             codes: vec![[0; 2]; queries.len() * axis_count / STEP_AXES],
-            code_stride: (axis_count / STEP_AXES) as u16,
             columns: vec![Line::zeroed(); line_count * group_count],
             lanes: vec![QueryLanes::zeroed(); line_count],
             units: Vec::with_capacity(queries.len()),
@@ -77,12 +70,8 @@ impl ClusterQueries {
         let inputs = directions.chunks(dimension).zip(components.chunks(axis_count));
         for (index, (direction, components)) in inputs.enumerate() {
             let (query, norm) = (&queries[index], norms[index]);
-            let keys_per_score = encoded.append_query(
-                clusters,
-                (query, norm),
-                (direction, components),
-                &mut scratch,
-            );
+            let keys_per_score =
+                encoded.append_query(clusters, (query, norm), components, &mut scratch);
             let (line, lane) = (index / LINE_LANES, index % LINE_LANES);
             let columns = (&mut encoded.columns[line * group_count..][..group_count], lane);
             let code =
@@ -94,14 +83,6 @@ impl ClusterQueries {
                 lanes[lane] = (weight * keys_per_score) as f32;
             }
             lanes.zero_dots[lane] = code.zero_dot;
-        }
-        if kernel.has_narrow_sums() {
-            let mut repeated = vec![[0; 2]; 2 * encoded.codes.len()];
-            let outputs = cast_slice_mut::<_, u32>(&mut repeated).iter_mut();
-            for (output, &pair) in outputs.zip(cast_slice::<_, u16>(&encoded.codes)) {
-                *output = u32::from(pair) * 0x0001_0001;
-            }
-            (encoded.codes, encoded.code_stride) = (repeated, 2 * encoded.code_stride);
         }
         encoded
     }
@@ -121,14 +102,14 @@ impl ClusterQueries {
         (key - key.abs() * power_of_two(-20) - KEY_MARGIN) as f32
     }
 
-    /// Encodes the next query for the residuals, from its `direction` divided by `norm` and the
-    /// `components` of that. It returns the key of a score difference of 1.
+    /// Encodes the next query for the residuals, from the `components` of its direction divided by
+    /// `norm`. It returns the key of a score difference of 1.
     #[inline(always)]
     fn append_query(
         &mut self,
         clusters: &ClusterCodes,
         (query, norm): (&LinearQuery, f64),
-        (direction, components): (&[f32], &[f32]),
+        components: &[f32],
         scratch: &mut [f32],
     ) -> f64 {
         let (quantizer, index, axis_count) =
@@ -201,23 +182,11 @@ impl ClusterQueries {
             lanes.error_weights[stage][lane] = error_weight;
             lanes.spreads[stage][lane] = variance.sqrt();
         }
-        let (key_index, key_weight, shares, norm_weight) =
-            match clusters.anchors.decompose_direction(direction) {
-                Some(Decomposition { anchor, key_index, cosine, rest_norm }) => {
-                    let shares = [anchor.bias_weight, anchor.norm_weight];
-                    (key_index, cosine * factor, shares, rest_norm * factor + bias_error)
-                }
-                None => {
-                    let shares = [1.0, clusters.norm_weight as f32];
-                    (0, bias_weight.max(0.0), shares, compute_error_weight(0.0))
-                }
-            };
-        (lanes.key_indexes[lane], lanes.key_weights[lane]) = (key_index as u32, key_weight);
-        lanes.bias_weights[lane] = bias_weight;
-        for (parts, weight) in [
-            (&mut lanes.bias_rests, bias_weight - key_weight * shares[0]),
-            (&mut lanes.norm_rests, norm_weight - key_weight * shares[1]),
-        ] {
+        let norm_weight =
+            compute_error_weight(0.0) - bias_weight.max(0.0) * clusters.norm_weight as f32;
+        for (parts, weight) in
+            [(&mut lanes.bias_weights, bias_weight), (&mut lanes.norm_weights, norm_weight)]
+        {
             (parts[0][lane], parts[1][lane]) = (weight.max(0.0), weight.min(0.0));
         }
         self.terms.push(terms);

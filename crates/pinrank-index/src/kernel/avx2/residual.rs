@@ -2,66 +2,29 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
+use bytemuck::{cast, cast_mut, cast_ref, cast_slice};
 
 use super::add_products;
+use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
-    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, ResidualQueries,
-    ResidualQuery, ResidualTile, STEP_AXES, StagedMembers, Step, StepPrefetcher, TABLE_LANES,
-    TILE_ROWS, WIDE_STEPS, portable,
+    FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
+    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS,
+    portable,
 };
 use crate::memory::Line;
 
 /// The registers that hold one 16-bit value for each row of a tile.
 const QUARTERS: usize = TILE_ROWS / 16;
 
-/// The pairs of axes of a step.
-const STEP_PAIRS: usize = STEP_AXES / 2;
-
-/// The codes of a step, one in each byte. A 16-bit lane holds two axes of a row, and rows are in order.
-type UnpackedStep = [[__m256i; QUARTERS]; STEP_PAIRS];
-
-/// Unpacks the tile once, so that a member needs only a multiplication and an addition for 32 codes.
 #[target_feature(enable = "avx2")]
 pub fn scan_residuals(
     tile: &ResidualTile,
     queries: &ResidualQueries,
     members: &StagedMembers,
-    (words, scratch): (&mut [u64], &mut [Line]),
-    mut prefetcher: StepPrefetcher,
+    words: &mut [u64],
+    prefetcher: StepPrefetcher,
 ) {
-    let step_count = queries.step_counts[members.get_stage_index(0)];
-    let steps = &mut cast_slice_mut::<_, UnpackedStep>(scratch)[..step_count];
-    let mut key_bytes: [__m256i; QUARTERS] = cast(*tile.scales);
-    for bytes in &mut key_bytes {
-        let clusters = _mm256_and_si256(*bytes, _mm256_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
-        let offsets = _mm256_mullo_epi16(clusters, _mm256_set1_epi16(0x0202));
-        *bytes = _mm256_add_epi16(offsets, _mm256_set1_epi16(0x0100));
-    }
-    unpack_steps(tile, steps, &mut prefetcher);
-    let (tile, prefetcher) = ((tile, &*steps, &key_bytes), &mut prefetcher);
-    let (pairs, rest) = members.members[..members.count].as_chunks::<2>();
-    let (pair_words, rest_words) = words[..members.count].as_chunks_mut();
-    let get_stage_index =
-        |member: u8| members.stage_bits[usize::from(member)].trailing_zeros() as usize;
-    for (&pair, words) in pairs.iter().zip(pair_words) {
-        let stage_index = get_stage_index(pair[0]);
-        *words = match prefetcher.is_sparse() {
-            true => {
-                prefetcher.prefetch_steps(queries.step_counts[stage_index]);
-                bound_residuals::<2, 0>(tile, queries, (pair, stage_index), prefetcher)
-            }
-            false => bound_residuals::<2, 1>(tile, queries, (pair, stage_index), prefetcher),
-        };
-    }
-    if let ([member], [word]) = (rest, rest_words) {
-        [*word] = bound_residuals::<1, 1>(
-            tile,
-            queries,
-            ([*member], get_stage_index(*member)),
-            prefetcher,
-        );
-    }
+    bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
 }
 
 #[target_feature(enable = "popcnt")]
@@ -74,108 +37,95 @@ pub fn list_staged_members(
     portable::list_staged_members(stages, step_counts, output);
 }
 
-#[target_feature(enable = "avx2")]
-#[inline]
-fn unpack_steps(tile: &ResidualTile, output: &mut [UnpackedStep], prefetcher: &mut StepPrefetcher) {
-    let (wide_output, narrow_output) = output.split_at_mut(WIDE_STEPS);
-    let wide_output = wide_output.as_flattened_mut().as_chunks_mut::<2>().0;
-    for (output, group) in wide_output.iter_mut().zip(tile.wide_groups) {
-        prefetcher.prefetch_quarters(GROUP_LINES / 2);
-        for quarter in 0..QUARTERS {
-            [output[0][quarter], output[1][quarter]] = split_pairs(group, quarter);
-        }
-    }
-    let mask = _mm256_set1_epi8(0x0F);
-    for (output, step) in narrow_output.iter_mut().zip(tile.steps) {
-        prefetcher.prefetch_quarters(GROUP_LINES);
-        for quarter in 0..QUARTERS {
-            for (index, pairs) in split_pairs(step, quarter).into_iter().enumerate() {
-                output[index][quarter] = _mm256_and_si256(pairs, mask);
-                output[index + 2][quarter] = _mm256_and_si256(_mm256_srli_epi16::<4>(pairs), mask);
-            }
-        }
-    }
-}
-
-/// Returns the first two and the last two bytes of the lanes of 16 rows.
-#[target_feature(enable = "avx2")]
-#[inline]
-fn split_pairs(step: &Step, quarter: usize) -> [__m256i; 2] {
-    const ORDER: [u8; 16] = [0, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15];
-    let (registers, first): (&[__m256i; 2 * QUARTERS], _) =
-        (cast_ref(step), quarter / 2 * 4 + quarter % 2);
-    let left = hide_value(_mm256_shuffle_epi8(registers[first], cast([ORDER; 2])));
-    let right = hide_value(_mm256_shuffle_epi8(registers[first + 2], cast([ORDER; 2])));
-    [_mm256_unpacklo_epi64(left, right), _mm256_unpackhi_epi64(left, right)]
-}
-
-/// Returns the rows that each of `members` keeps, and advances `prefetcher` if `PREFETCHES` is 1.
-/// `key_bytes` selects each row's minimum key. It sums modulo 2^16: a whole sum fits 16 bits.
+/// Sums modulo 2^16, which needs half the multiplications of 32-bit sums. A whole sum fits 16 bits.
 #[target_feature(enable = "avx2")]
 #[inline]
 fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
-    (tile, steps, key_bytes): (&ResidualTile, &[UnpackedStep], &[__m256i; QUARTERS]),
-    queries: &ResidualQueries,
-    (members, stage_index): ([u8; COUNT], usize),
+    tile: &ResidualTile,
+    queries: [ResidualQuery; COUNT],
+    (stage_index, step_count): (usize, usize),
+    words: &mut [u64; COUNT],
     prefetcher: &mut StepPrefetcher,
-) -> [u64; COUNT] {
-    let steps = &steps[..queries.step_counts[stage_index]];
-    let mut group = [queries.get_query(members[0], stage_index); COUNT];
-    let mut codes: [&[[i32; STEP_PAIRS]]; COUNT] = [&[]; COUNT];
-    let mut sums = [[_mm256_setzero_si256(); QUARTERS]; COUNT];
-    for index in 0..COUNT {
-        group[index] = queries.get_query(members[index], stage_index);
-        codes[index] = &group[index].codes.as_flattened().as_chunks().0[..steps.len()];
-        sums[index] = [_mm256_set1_epi16(group[index].terms.initial_dot as i16); QUARTERS];
-    }
-    for (step_index, step) in steps.iter().enumerate() {
-        prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES);
-        for (pair, rows) in step.iter().enumerate() {
-            for quarter in 0..QUARTERS {
-                for index in 0..COUNT {
-                    let codes = _mm256_set1_epi32(codes[index][step_index][pair]);
-                    let products = _mm256_maddubs_epi16(rows[quarter], codes);
-                    sums[index][quarter] =
-                        hide_value(_mm256_add_epi16(sums[index][quarter], products));
+) {
+    let code_count = step_count.max(WIDE_STEPS);
+    assert!(queries.iter().all(|query| query.codes.len() >= code_count));
+    let mask = _mm256_set1_epi8(0x0F);
+    let steps: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.steps[..step_count - WIDE_STEPS]);
+    let groups: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.wide_groups[..WIDE_GROUPS]);
+    let [scales, biases, errors]: [&[__m256i; QUARTERS]; 3] =
+        [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
+    let mut is_discarded = [[mask; QUARTERS]; COUNT];
+    for quarter in 0..QUARTERS {
+        let first_register = quarter / 2 * 4 + quarter % 2;
+        let mut sums = [[_mm256_setzero_si256(); 2]; COUNT];
+        prefetcher.prefetch_quarters(PREFETCHES * WIDE_STEPS);
+        for (group_index, group) in groups.iter().enumerate() {
+            for index in 0..COUNT {
+                // SAFETY: The lengths were asserted above.
+                let word =
+                    unsafe { *queries[index].codes.as_flattened().get_unchecked(group_index) };
+                let codes = _mm256_set1_epi32(word);
+                for (sum, rows) in
+                    sums[index].iter_mut().zip([group[first_register], group[first_register + 2]])
+                {
+                    *sum = add_in_order(*sum, _mm256_maddubs_epi16(rows, codes));
                 }
             }
         }
-    }
-    let [scales, biases, errors]: [&[__m256i; QUARTERS]; 3] =
-        [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
-    let mut words = [0; COUNT];
-    for index in 0..COUNT {
-        let ResidualQuery { terms, min_keys, .. } = group[index];
-        let bias_weight = _mm256_set1_epi32(cast(terms.bias_weights));
-        let error_weight = _mm256_set1_epi32(cast(terms.error_weights));
-        let min_keys = _mm256_broadcastsi128_si256(cast(*min_keys));
-        let mut is_discarded = sums[index];
-        for (quarter, lanes) in is_discarded.iter_mut().enumerate() {
-            let bias = _mm256_mulhrs_epi16(biases[quarter], bias_weight);
-            let error = _mm256_mulhrs_epi16(errors[quarter], error_weight);
-            let key = _mm256_adds_epi16(_mm256_mulhrs_epi16(*lanes, scales[quarter]), bias);
-            let min_key = _mm256_shuffle_epi8(min_keys, key_bytes[quarter]);
-            *lanes = _mm256_cmpgt_epi16(min_key, _mm256_adds_epi16(key, error));
+        for (step_index, packed) in (WIDE_STEPS..).zip(steps) {
+            prefetcher.prefetch_quarters(PREFETCHES);
+            for half in 0..2 {
+                let mut rows = [packed[first_register], packed[first_register + 2]];
+                for rows in &mut rows {
+                    let shifted = if half == 0 { *rows } else { _mm256_srli_epi32::<4>(*rows) };
+                    *rows = _mm256_and_si256(shifted, mask);
+                }
+                for index in 0..COUNT {
+                    // SAFETY: The lengths were asserted above.
+                    let codes = unsafe { queries[index].codes.get_unchecked(step_index) };
+                    let codes = _mm256_set1_epi32(codes[half]);
+                    for (sum, rows) in sums[index].iter_mut().zip(rows) {
+                        *sum = add_in_order(*sum, _mm256_maddubs_epi16(rows, codes));
+                    }
+                }
+            }
         }
-        for half in 0..2 {
-            let bytes = _mm256_packs_epi16(is_discarded[2 * half], is_discarded[2 * half + 1]);
-            let bits = !_mm256_movemask_epi8(_mm256_permute4x64_epi64::<0xD8>(bytes));
-            words[index] |= u64::from(bits as u32) << (32 * half);
+        let clusters =
+            _mm256_and_si256(scales[quarter], _mm256_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
+        let bytes = _mm256_mullo_epi16(clusters, _mm256_set1_epi16(0x0202));
+        let bytes = _mm256_add_epi16(bytes, _mm256_set1_epi16(0x0100));
+        for index in 0..COUNT {
+            let ResidualQuery { terms, min_keys, .. } = queries[index];
+            let dot = _mm256_hadd_epi16(sums[index][0], sums[index][1]);
+            let dot = _mm256_add_epi16(dot, _mm256_set1_epi16(terms.initial_dot as i16));
+            let [bias_weight, error_weight] =
+                [terms.bias_weights, terms.error_weights].map(cast::<_, i32>);
+            let bias = _mm256_mulhrs_epi16(biases[quarter], _mm256_set1_epi32(bias_weight));
+            let error = _mm256_mulhrs_epi16(errors[quarter], _mm256_set1_epi32(error_weight));
+            let key = _mm256_adds_epi16(_mm256_mulhrs_epi16(dot, scales[quarter]), bias);
+            let min_key = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*min_keys)), bytes);
+            is_discarded[index][quarter] =
+                _mm256_cmpgt_epi16(min_key, _mm256_adds_epi16(key, error));
         }
     }
-    words
+    for (word, quarters) in words.iter_mut().zip(&is_discarded) {
+        for (half, bits) in cast_mut::<_, [i32; 2]>(word).iter_mut().enumerate() {
+            let bytes = _mm256_packs_epi16(quarters[2 * half], quarters[2 * half + 1]);
+            *bits = !_mm256_movemask_epi8(_mm256_permute4x64_epi64::<0xD8>(bytes));
+        }
+    }
 }
 
-/// Keeps the compiler from merging the operations on both sides. It would reassociate sums, which
-/// spills registers, and replace two shuffles by five.
+/// Adds 16-bit lanes. The compiler would otherwise reassociate the sums, which spills registers.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn hide_value(mut value: __m256i) -> __m256i {
+fn add_in_order(sum: __m256i, addend: __m256i) -> __m256i {
+    let mut sum = _mm256_add_epi16(sum, addend);
     // SAFETY: The assembly is only a comment.
     unsafe {
-        std::arch::asm!("/* {0} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags));
+        std::arch::asm!("/* {0} */", inout(ymm_reg) sum, options(pure, nomem, nostack, preserves_flags));
     }
-    value
+    sum
 }
 
 #[target_feature(enable = "avx2")]
@@ -219,14 +169,4 @@ pub fn project_vectors(
         *output = sums;
     }
     cast(output)
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-pub fn look_up_lanes(table: &[f32; TABLE_LANES], indexes: &[u32; LINE_LANES]) -> [f32; LINE_LANES] {
-    let [low, high]: [__m256i; 2] = cast(*indexes);
-    cast([
-        _mm256_permutevar8x32_ps(cast(*table), low),
-        _mm256_permutevar8x32_ps(cast(*table), high),
-    ])
 }

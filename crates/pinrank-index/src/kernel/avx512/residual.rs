@@ -8,8 +8,8 @@ use super::BYTE_INDEXES;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TABLE_LANES,
-    WIDE_STEPS, portable,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, WIDE_STEPS,
+    portable,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -18,7 +18,7 @@ pub fn scan_residuals(
     tile: &ResidualTile,
     queries: &ResidualQueries,
     members: &StagedMembers,
-    (words, _): (&mut [u64], &mut [Line]),
+    words: &mut [u64],
     prefetcher: StepPrefetcher,
 ) {
     bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
@@ -175,10 +175,4 @@ pub fn project_vectors(
         }
     }
     cast(sums)
-}
-
-#[target_feature(enable = "avx512f")]
-#[inline]
-pub fn look_up_lanes(table: &[f32; TABLE_LANES], indexes: &[u32; LINE_LANES]) -> [f32; LINE_LANES] {
-    cast(_mm512_permutexvar_ps(cast(*indexes), _mm512_zextps256_ps512(cast(*table))))
 }
