@@ -83,16 +83,21 @@ impl Dataset {
             let values = vectors.slice(start * dimension, rows.len() * dimension);
             let ids = rows.clone().map(|id| id as i64).collect();
             let build_start = Instant::now();
-            let flat = SegmentIndex::build(metric, dimension, values, ids)
-                .with_query_sample(query_sample.clone());
+            let flat = SegmentIndex::build(metric, dimension, values, ids);
             let build_time = build_start.elapsed();
-            let index = if options.flat { flat } else { flat.optimize().unwrap_or(flat) };
+            let optimize = |index: SegmentIndex| {
+                let start = Instant::now();
+                let optimized = (!options.flat).then(|| index.optimize()).flatten();
+                (optimized.unwrap_or(index), start.elapsed())
+            };
+            // As on a node, the rows are loaded before the first query.
+            let (index, optimization_time) = optimize(flat);
+            let (index, refit_time) = optimize(index.with_query_sample(query_sample.clone()));
             if start == 0 {
                 println!(
                     "first segment: {index:?}, {:.1} bytes a row, built in {build_time:.0?}, \
-                     optimized in {:.0?}",
+                     optimized in {optimization_time:.2?}, refitted in {refit_time:.2?}",
                     index.memory_bytes() as f64 / rows.len() as f64,
-                    build_start.elapsed() - build_time,
                 );
             }
             (rows, Arc::new(index))

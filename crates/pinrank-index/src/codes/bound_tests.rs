@@ -3,6 +3,7 @@
 #[path = "../../tests/vectors/mod.rs"]
 mod vectors;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use pinrank_core::{Metric, compute_score};
@@ -84,7 +85,7 @@ fn check_cluster_bounds(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) {
     let sample_count = *[3, 20, rows.len(), rows.len()].choose(rng).unwrap();
     let past_queries = &linear_queries[..*[0, 1, queries.len()].choose(rng).unwrap()];
     let (clusters, order) =
-        ClusterCodes::build((&codes, &vectors), sample_count, past_queries).unwrap();
+        ClusterCodes::build((&codes, &vectors), None, sample_count, past_queries).unwrap();
     for (vector, query) in queries.iter().zip(&linear_queries) {
         let scores = Vec::from_iter(rows.iter().map(|row| compute_score(metric, vector, row)));
         // The bounds of the best rows are the tightest, and only their tiles may be skipped.
@@ -155,4 +156,22 @@ fn compute_fine_bound(kernel: Kernel, codes: &RowCodes, slot: usize, code: &Quer
         terms.bias(),
         terms.scale(),
     ))
+}
+
+#[test]
+fn refit_keeps_the_clusters_of_the_rows() {
+    let (rng, metric) = (&mut StdRng::seed_from_u64(1), Metric::Cosine);
+    let rows = Distribution::Clusters.generate_vectors(rng, metric, 32, 3000);
+    let (vectors, axis) = (rows.concat(), [1.0; 32]);
+    let codes = RowCodes::build(metric, 32, &vectors, None);
+    let (clusters, order) = ClusterCodes::build((&codes, &vectors), None, 500, &[]).unwrap();
+    let assignments = clusters.list_assignments(&order);
+
+    let codes = RowCodes::build(metric, 32, &vectors, Some(&axis));
+    let queries = Vec::from_iter(rows[..50].iter().map(|row| codes.frame.transform_query(row)));
+    let (refitted, order) =
+        ClusterCodes::build((&codes, &vectors), Some(assignments.clone()), 500, &queries).unwrap();
+    let pairs = HashSet::<_>::from_iter(assignments.iter().zip(refitted.list_assignments(&order)));
+    assert!(clusters.cluster_count() > 10);
+    assert_eq!([pairs.len(), refitted.cluster_count()], [clusters.cluster_count(); 2]);
 }

@@ -83,10 +83,19 @@ fn build_prefilter(
     let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
     let mut options =
         vec![(probe.estimate_cost(&sample_codes.frame, &nibbles, tile_count), nibbles)];
+    let assignments = match (index.prefilter.as_deref(), index.get_row_order()) {
+        (Some(Prefilter::Clusters(clusters)), Some(order)) => {
+            Some(clusters.list_assignments(order))
+        }
+        _ => None,
+    };
     let mut order = None;
-    if let Some((mut clusters, cluster_order)) =
-        ClusterCodes::build((&codes, index.vectors.components()), SAMPLE_ROWS, &queries)
-    {
+    if let Some((mut clusters, cluster_order)) = ClusterCodes::build(
+        (&codes, index.vectors.components()),
+        assignments,
+        SAMPLE_ROWS,
+        &queries,
+    ) {
         clusters.typical_axis_count = probe.count_axes(frame, &clusters);
         // Residuals that need nearly all axes cost about as much as 4-bit codes, and take more memory.
         if clusters.typical_axis_count <= dimension * 7 / 8 {

@@ -20,9 +20,11 @@ const PREFETCH_ROWS: usize = 4;
 impl ClusterCodes {
     /// Returns the codes of `vectors` and their order, or `None` if the dimension is out of range or
     /// no basis was found. `codes` are those of `vectors` in the same order. The axes and scales are
-    /// fitted to at most `sample_count` rows, and to `queries`.
+    /// fitted to at most `sample_count` rows, and to `queries`. Earlier `assignments` of the same
+    /// rows to clusters save most of the time.
     pub fn build(
         (codes, vectors): (&RowCodes, &[f32]),
+        assignments: Option<Vec<u32>>,
         sample_count: usize,
         queries: &[LinearQuery],
     ) -> Option<(Self, RowOrder)> {
@@ -30,7 +32,10 @@ impl ClusterCodes {
         if !DIMENSIONS.contains(&dimension) {
             return None;
         }
-        let clustering = Clustering::fit(codes);
+        let clustering = match assignments {
+            Some(assignments) => Clustering::from_assignments(codes, assignments),
+            None => Clustering::fit(codes),
+        };
         let centroids = Centroids::new(dimension, &clustering.centroids, &clustering.biases);
 
         let rows = clustering.assignments.iter().copied().zip(0..);
@@ -61,6 +66,16 @@ impl ClusterCodes {
             );
         }
         Some((clusters, RowOrder::from_positions(slots.iter().map(|row| row.1).collect())))
+    }
+
+    /// Returns the cluster of each position, given the `order` of these codes. It depends on no query.
+    pub fn list_assignments(&self, order: &RowOrder) -> Vec<u32> {
+        let mut assignments = vec![0; order.positions.len()];
+        for (cluster, bounds) in (0..).zip(self.cluster_starts.windows(2)) {
+            let positions = &order.positions[bounds[0] as usize..bounds[1] as usize];
+            positions.iter().for_each(|&position| assignments[position as usize] = cluster);
+        }
+        assignments
     }
 
     /// Encodes `rows`, each a cluster and a position, as the next tile.

@@ -84,9 +84,19 @@ impl<'a> Clustering<'a> {
         all
     }
 
+    /// Returns the clustering in which all rows of `codes` have these `assignments`.
+    pub fn from_assignments(codes: &'a RowCodes, assignments: Vec<u32>) -> Self {
+        Self::with_assignments(codes, (0..codes.row_count() as u32).collect(), assignments)
+    }
+
     /// Returns one cluster of all `positions`.
     fn new(codes: &'a RowCodes, positions: Vec<u32>) -> Self {
-        let (kernel, assignments) = (Kernel::get_default(), vec![0; positions.len()]);
+        let assignments = vec![0; positions.len()];
+        Self::with_assignments(codes, positions, assignments)
+    }
+
+    fn with_assignments(codes: &'a RowCodes, positions: Vec<u32>, assignments: Vec<u32>) -> Self {
+        let kernel = Kernel::get_default();
         let mut scales = Vec::from_iter(
             positions.iter().map(|&position| codes.terms()[position as usize].scale()),
         );
