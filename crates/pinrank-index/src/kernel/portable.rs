@@ -14,6 +14,8 @@ use crate::memory::{LINE_BYTES, Line, prefetch_elements};
 /// The pairs of adjacent codes in one group of dimensions of a tile.
 const GROUP_PAIRS: usize = TILE_ROWS * GROUP_DIMENSIONS / 2;
 
+const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+
 pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
     function(Kernel(InstructionSet::Portable))
 }
@@ -157,7 +159,22 @@ pub fn list_staged_members(
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+    sort_members(stages, step_counts, output, |line, stage_index| {
+        u16::from_le_bytes(bytemuck::cast::<_, [u64; 2]>(*line).map(|octet| {
+            let bits = u64::from_le(octet) >> stage_index & LOW_BITS;
+            (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+        }))
+    });
+}
+
+/// Implements [`list_staged_members`]. `find_members` returns the lanes of a line that have a stage.
+#[inline(always)]
+pub fn sort_members(
+    stages: &[[u8; LINE_LANES]],
+    step_counts: &[usize],
+    output: &mut StagedMembers,
+    find_members: impl Fn(&[u8; LINE_LANES], usize) -> u16,
+) {
     /// For each byte, the indexes of its set bits, one in each byte.
     static BIT_INDEXES: [u64; 256] = {
         let (mut table, mut byte) = ([0; 256], 1_usize);
@@ -178,10 +195,8 @@ pub fn list_staged_members(
     for (stage_index, &step_count) in step_counts.iter().enumerate().rev() {
         let (mut count, mut starts) = (output.count, 0);
         for line in stages {
-            for &octet in line.as_chunks().0 {
-                let bits = u64::from_le_bytes(octet) >> stage_index & LOW_BITS;
-                let byte = bits.wrapping_mul(0x0102_0408_1020_4080) >> 56;
-                let members = BIT_INDEXES[byte as usize] + starts;
+            for byte in find_members(line, stage_index).to_le_bytes() {
+                let members = BIT_INDEXES[usize::from(byte)] + starts;
                 output.members[count..count + 8].copy_from_slice(&members.to_le_bytes());
                 (count, starts) =
                     (count + byte.count_ones() as usize, starts.wrapping_add(8 * LOW_BITS));

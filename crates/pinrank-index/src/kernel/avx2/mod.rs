@@ -13,6 +13,7 @@ use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, QUERY_GROUP,
     SCORE_LANES, TILE_ROWS, Tile, TileQuery, portable,
 };
+use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_elements};
 
 const LANES: usize = 8;
@@ -172,13 +173,44 @@ pub fn multiply_pairs<'a, const PLANES: usize>(
     cast(quads)
 }
 
-#[target_feature(enable = "bmi1")]
+/// Which words and bits are set is unpredictable, so it branches on neither one by one.
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 pub fn expand_words(
     words: &[u64],
-    prepare_word: impl FnMut(usize) -> (u32, u64),
+    mut prepare_word: impl FnMut(usize) -> (u32, u64),
     output: &mut Vec<u32>,
 ) {
-    portable::expand_words(words, prepare_word, output);
+    for (first_index, words) in (0..).step_by(TILE_ROWS).zip(words.chunks(TILE_ROWS)) {
+        for index in iter_set_bits(find_nonzero_words(words)) {
+            let (start, mut word) = prepare_word(first_index + index);
+            let length = output.len() + word.count_ones() as usize;
+            loop {
+                let mut indexes = [start; 4];
+                for index in &mut indexes {
+                    *index += word.trailing_zeros();
+                    word &= word.wrapping_sub(1);
+                }
+                output.extend_from_slice(&indexes);
+                if word == 0 {
+                    break;
+                }
+            }
+            output.truncate(length);
+        }
+    }
+}
+
+/// Returns one bit for each of at most 64 `words`, which is set if the word is not zero.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn find_nonzero_words(words: &[u64]) -> u64 {
+    let (quads, rest) = words.as_chunks::<4>();
+    let mut bits = rest.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
+    for &quad in quads.iter().rev() {
+        let is_zero = _mm256_cmpeq_epi64(cast(quad), _mm256_setzero_si256());
+        bits = bits << 4 | (_mm256_movemask_pd(cast(is_zero)) ^ 0xF) as u64;
+    }
+    bits
 }
 
 #[target_feature(enable = "avx2")]

@@ -27,14 +27,17 @@ pub fn scan_residuals(
     bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
 }
 
-#[target_feature(enable = "popcnt")]
+#[target_feature(enable = "avx2,popcnt")]
 #[inline]
 pub fn list_staged_members(
     stages: &[[u8; LINE_LANES]],
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    portable::list_staged_members(stages, step_counts, output);
+    portable::sort_members(stages, step_counts, output, |line, stage_index| {
+        let shift = _mm_cvtsi32_si128(7 - stage_index as i32);
+        _mm_movemask_epi8(_mm_sll_epi16(cast(*line), shift)) as u16
+    });
 }
 
 /// Sums modulo 2^16, which needs half the multiplications of 32-bit sums. A whole sum fits 16 bits.
