@@ -1,6 +1,7 @@
 //! Bounds tiles of residuals, and multiplies queries by centroids and axes.
 
 use std::arch::x86_64::*;
+use std::mem::MaybeUninit;
 
 use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
 
@@ -8,10 +9,15 @@ use super::BYTE_INDEXES;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, WIDE_STEPS,
-    portable,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, Step, StepPrefetcher, WIDE_GROUPS,
+    WIDE_STEPS, portable,
 };
 use crate::memory::{LINE_BYTES, Line};
+
+/// The steps that this many members need are unpacked once for all of them.
+const MIN_SHARING_MEMBERS: usize = 3 * QUERY_GROUP + 1;
+/// Unpacked steps must stay in the L1 cache.
+const MAX_UNPACKED_STEPS: usize = 32;
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
 pub fn scan_residuals(
@@ -21,7 +27,51 @@ pub fn scan_residuals(
     words: &mut [u64],
     prefetcher: StepPrefetcher,
 ) {
+    let mut buffer = [const { MaybeUninit::uninit() }; 2 * MAX_UNPACKED_STEPS];
+    let step_count = match members.count >= MIN_SHARING_MEMBERS {
+        true => queries.step_counts[members.get_stage_index(MIN_SHARING_MEMBERS - 1)],
+        false => 0,
+    };
+    let tile = &unpack_steps(tile, step_count.min(MAX_UNPACKED_STEPS), &mut buffer);
     bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
+}
+
+/// Returns `tile` with the codes of at least its first `step_count` steps in one byte each.
+#[target_feature(enable = "avx512bw")]
+#[inline]
+fn unpack_steps<'a>(
+    tile: &ResidualTile<'a>,
+    step_count: usize,
+    buffer: &'a mut [MaybeUninit<Step>],
+) -> ResidualTile<'a> {
+    if step_count <= WIDE_STEPS {
+        return *tile;
+    }
+    let (packed, steps) = tile.steps.split_at(step_count - WIDE_STEPS);
+    let groups = &mut buffer[..2 * step_count];
+    let (wide_groups, halves) = groups.split_at_mut(WIDE_GROUPS);
+    for (output, &group) in wide_groups.iter_mut().zip(&tile.wide_groups[..WIDE_GROUPS]) {
+        output.write(group);
+    }
+    for (halves, &step) in halves.as_chunks_mut::<2>().0.iter_mut().zip(packed) {
+        for (half, output) in halves.iter_mut().enumerate() {
+            output.write(cast(extract_nibbles(cast(step), half)));
+        }
+    }
+    // SAFETY: The loops wrote `WIDE_GROUPS` elements and two for each of `packed`, which are all.
+    let wide_groups = unsafe { std::slice::from_raw_parts(groups.as_ptr().cast(), groups.len()) };
+    ResidualTile { wide_groups, steps, ..*tile }
+}
+
+/// Returns the low nibbles of `lines` if `half` is 0, and otherwise the high ones.
+#[target_feature(enable = "avx512bw")]
+#[inline]
+fn extract_nibbles(mut lines: [__m512i; GROUP_LINES], half: usize) -> [__m512i; GROUP_LINES] {
+    for line in &mut lines {
+        let shifted = if half == 0 { *line } else { _mm512_srli_epi32::<4>(*line) };
+        *line = _mm512_and_si512(shifted, _mm512_set1_epi8(0x0F));
+    }
+    lines
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
@@ -33,14 +83,13 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     words: &mut [u64; COUNT],
     prefetcher: &mut StepPrefetcher,
 ) {
-    let code_count = step_count.max(tile.wide_groups.len().div_ceil(2));
-    assert!(queries.iter().all(|query| query.codes.len() >= code_count));
-    let mask = _mm512_set1_epi8(0x0F);
-    let mut dots = [[mask; GROUP_LINES]; COUNT];
+    let wide_step_count = step_count.min(tile.wide_groups.len() / 2);
+    assert!(queries.iter().all(|query| query.codes.len() >= step_count));
+    let mut dots = [[_mm512_setzero_si512(); GROUP_LINES]; COUNT];
     for index in 0..COUNT {
         dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
     }
-    let groups: &[[__m512i; GROUP_LINES]] = cast_slice(tile.wide_groups);
+    let groups: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.wide_groups[..2 * wide_step_count]);
     for (group_index, rows) in groups.iter().enumerate() {
         prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES / 2);
         for index in 0..COUNT {
@@ -52,15 +101,11 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
             }
         }
     }
-    let steps: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.steps[..step_count - WIDE_STEPS]);
-    for (step_index, packed) in (WIDE_STEPS..).zip(steps) {
+    let steps: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.steps[..step_count - wide_step_count]);
+    for (step_index, packed) in (wide_step_count..).zip(steps) {
         prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES);
         for half in 0..2 {
-            let mut rows = *packed;
-            for rows in &mut rows {
-                let shifted = if half == 0 { *rows } else { _mm512_srli_epi32::<4>(*rows) };
-                *rows = _mm512_and_si512(shifted, mask);
-            }
+            let rows = extract_nibbles(*packed, half);
             for index in 0..COUNT {
                 // SAFETY: The lengths were asserted above.
                 let codes = unsafe { queries[index].codes.get_unchecked(step_index) };
