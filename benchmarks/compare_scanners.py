@@ -16,7 +16,8 @@ from contextlib import ExitStack
 
 def time_call(process: "subprocess.Popen[str]", workload_index: int) -> tuple[float, str]:
     """Returns the seconds of the workload's next call, and the hash of its hits."""
-    assert process.stdin and process.stdout
+    assert process.stdin
+    assert process.stdout
     print(workload_index, file=process.stdin, flush=True)
     seconds, hits_hash = process.stdout.readline().split()
     return float(seconds), hits_hash
