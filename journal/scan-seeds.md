@@ -7,6 +7,8 @@ not show why: `:editors` has 40 ready masks that are independent of the rows. It
 ones from 0.1% to 90%, dates in row order, and agencies that own topics. A query then refined 2,600 rows, against 620 with its final threshold
 given in advance, and that oracle took 0.8 of the time.
 
+The segments that give a seed changed with [the continuous scan](search-scheduling.md#the-continuous-scan).
+
 ## Method
 
 A Zen 5 guest at a load average of 20 to 27 on 32 vCPUs. Whole runs differed by a factor of two, and the best call of a run hardly

@@ -1,4 +1,6 @@
-# Sharing messages and scan passes
+# Sharing messages and scans
+
+[The continuous scan](#the-continuous-scan) replaced the passes, lanes and time slices of the earlier sections.
 
 Unless a section says otherwise, figures come from a temporary in-process harness: release build, loopback sockets, 8 cores of a
 busy 32-core machine, uniformly random 128-dimensional vectors. The alternatives were temporary edits,
@@ -199,3 +201,71 @@ With 690 parts a second, 22 attached rows each and all rows in files, the runtim
 
 No step is worth more than 2% of the node, so none was rewritten. Two runtime threads instead of six (`TOKIO_WORKER_THREADS=2`) lowered that CPU by 9 to 21%
 and the p50 by 4 to 10% in three pairs of runs. It is not the default: on real machines messages take 1.2 cores at a third of capacity, so two threads would probably limit an overloaded node.
+
+## The continuous scan
+
+**Problem.** On one of the target's 16 nodes (6M rows, 6 scan threads, 1,320 searches a second), a search waited 19 ms for the running pass and spent
+21 ms in its own. At saturation the barriers between the phases of a pass left 5.2 of 6 threads busy. One batch slice that asked for 512 hits made every
+query of its pass scan the sample, separately for each segment and filter. On separate machines, saturated nodes starved the batches: 1,462 of 3,600 an hour.
+
+A prototype gave each segment a list of waiting queries. It had 1.9 times the capacity and 0.4 times the p50 on that node, and 1.2 to 1.4 times the capacity on
+separate machines. Omitting the sample was 1.2 of that by itself. It had no cancellation, backlog, shutdown or panic handling, and one thread scanned each segment.
+
+**Design.** Each segment lists its waiting queries, and a thread takes the segment that has waited longest. The rejected options below were only reasoned about.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| One search, or few segments | A thread without a waiting segment joins a running scan, block by block. A query lists its largest segments first | One thread for a segment, as in the prototype: a table of one segment would use one core |
+| Batches on the editors' table | A scan for `n` interactive queries takes up to `max(16, n / 3)` batch queries. Every query stays for one cycle, so that is a quarter of the rows times vectors, where the target needs 16% | The prototype's limit on running batch queries, 48 beside interactive ones and else 256. A moment without a search admits 256, which the next searches then wait for |
+| Batches on another table | Their scans get a third of the interactive cost as credit, and pause between blocks when it is used up. A block costs at most about 2 ms. Credit is not saved | One queue of segments for both: a search of a small table would wait for the cycle of a large one. One credit for shared and separate batch scans: the shared ones would use it up, and starve a paused scan |
+| The sample | A task of its own request, before that request enters the cycle. Under 16 queries with `k` up to 256 have none | A second cycle for it: twice the latency |
+| Block sizes | A thread keeps its schedule between scans, but limits it to the progress of the scan's newest query | Keeping it unchanged: a query without a threshold would refine all 8,192 rows of its first block |
+| Threads | One Rayon pool, in which each task spawns the next | A loop for each thread: a thread that waits for its parallel rescoring could pick up such a loop and never return |
+| Ownership | A scan owns its queries and codes through `Arc`s | The prototype's `unsafe` self-reference |
+
+**Seeds.** A pass seeded each query from the 16 largest segments before it scanned any. A cycle has a query's codes for a segment only when it reaches
+that segment, so the first segments give the seed. Refined rows for a query, with 2M archive rows in 16 segments and 4 threads:
+
+| Seed from | `1x50` | `500x50` | `48x25:traffic` | `4x170` |
+| --- | --- | --- | --- | --- |
+| Passes: all 16 in advance, and the sample for `4x170` | 12,464 | 537 | 2,022 | 9,033 |
+| The first segment | 14,952 | 679 | 2,907 | 16,605 |
+| The first 2 | 13,905 | 668 | 2,575 | 13,747 |
+| The first 4 (chosen) | 13,278 | 629 | 2,422 | 11,873 |
+| The first 16 | 13,801 | 644 | 2,718 | 12,869 |
+
+So a cycle has weaker thresholds than a pass. On one thread, call by call in turn, `8x50:traffic` and `64x25:traffic` took 1.06 to 1.07 times as long as before.
+A threshold that extrapolates from the scanned share of the rows could recover that and more, since an oracle gains 1.25. It was not tried. Rows in topic order would
+make it overshoot, and each retry costs a whole cycle.
+
+**Results.** `benchmarks/target_slice.py --short-slices` with one search node: 3M rows, 4 scan threads on 5 cores of a Xeon (family 6, model 207), 1,000 searches a second and 30 batch jobs, from
+the first second after the load. **Compilers shared these cores** at a niceness of 10, at a load average of 25 to 90 on 32 vCPUs. That hurts barriers more than it hurts a cycle,
+so these runs overstate the gain. The builds alternated, and no answer was wrong. Batches kept their pace in all runs.
+
+| Run | Scan | Answered a second, in three windows | p50, ms | p99, ms | CPU that the node got, cores |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Continuous | 990, 837, 888 | 66, 127, 152 | 268, then refusals | 3.2 |
+| | Passes | 316, 412, 476 | Most were refused | | 1.9 |
+| 2 | Continuous | All | 34, 21, 31 | 215, 90, 120 | 4.1 |
+| | Passes | 787, 778, 900 | 168, 187, 169 | Refusals | 2.7 |
+| 3 | Continuous | 908, 878, 669 | 160, 96, 168 | Refusals | 3.0 |
+| | Passes | 754, 668, all | 222, 187, 51 | Refusals, then 183 | 2.9 |
+| 4 | Continuous | All | 26, 21, 19 | 262, 56, 41 | 4.4 |
+| | Passes | 954, 963, 968 | 139, 147, 126 | Refusals | 2.8 |
+
+With 3,000 searches a second offered, run 4 answered 2,220 against 1,064. The queue, its lock and the dispatch took under 1% of the node's CPU in a profile, and the residual kernel 37%.
+The prototype's spikes of 100 to 150 ms could not be told from the machine's noise, so their cause remains unknown.
+
+**Lone requests**, through `scan_benchmark` on 2M rows, in ms:
+
+| Request | Passes | Continuous |
+| --- | --- | --- |
+| 500 x top 1,000, archive, 4 threads | 130, 127 | 132, and 121 to 137 with other seeds, which it does not use |
+| 500 x top 1,000, random, 8 threads | 51, 49, 59 | 49, 59, 61 |
+| 1 x top 50, random, 8 threads | 1.17, 1.10, 1.40 | 1.24, 1.33, 1.58 |
+| The same on 6 threads, both builds at once | 2.32, 2.71 | 2.33, 2.75 |
+| 1 x top 50, archive, 6 threads, both builds at once | 1.99, 2.12 | 2.53, 2.64 |
+
+The last row was a loss, so it was repeated with the processes taking turns of 50 ms on the same cores, at a load average of 50 to 110. The median ratio was 1.05 and 1.07
+(quartiles 0.9 and 1.3), and 1.01 and 1.06 with seeds from 8 segments. **So the goal that a single search gets no slower is missed on clustered rows**, probably by the weaker seed.
+An idle node could seed from all segments in advance, as the passes did. That was not built.
