@@ -11,7 +11,7 @@ took as much again. The goal was three times a node's capacity, with AVX2 as wit
 A Xeon guest (family 6, model 207) at a load average of 35 to 60 on 32 vCPUs, without hardware counters. Whole runs differed by up to 1.5 times.
 `benchmarks/compare_scanners.py` therefore runs the builds call by call in turn on one core, and compares every hit. Figures are medians of
 the ratios of 17 to 213 calls in one run, and differences under 2% are noise. Unless noted: 1.05M archive rows of 128 dimensions in segments
-of 131,072, six languages, `:traffic`, one thread, and the scheduler with passes. No AMD processor was measured.
+of 131,072, six languages, `:traffic`, one thread, and the scheduler with passes. No AMD processor and no real embeddings were measured.
 
 ## Roofline
 
@@ -48,7 +48,7 @@ The other half has no large item. Percent of 64 x top 12:
 | Change | Time over that before |
 | --- | --- |
 | AVX2: members listed with a byte mask instead of multiplications, and words expanded four bits at a time without branches | 0.98 for 32 queries and 0.97 for 128. Apart, each was within the noise |
-| AVX-512: steps that 13 or more queries need are unpacked once | 1.01 for 32 queries and 0.97 for 128 |
+| AVX-512: steps that 13 or more queries need are unpacked once | 1.01 for 32 queries and 0.97 for 128. With the continuous scan, in noisier runs: 1.03 for 64 and 0.96 for 200 without filters; at 768 dimensions, 1.00 for 48 and 0.95 for 200 |
 | A refit keeps the segment's clusters | 131,072 rows are refitted in 0.43 s with AVX2 and 0.35 s with AVX-512. The first optimization, whose work a refit repeated, took 1.5 and 0.76 s (one run) |
 
 ## Tried without gain

@@ -1,7 +1,6 @@
 //! Measures how well a prefilter prunes for typical queries.
 
 use std::sync::Arc;
-use std::{panic, thread};
 
 use crate::codes::{
     BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, Frame, LinearQuery,
@@ -119,9 +118,7 @@ impl Probe {
         let queries: Vec<_> = vectors.map(create_query).collect();
         // A Rayon thread that waits for another pool runs its own pool's queued jobs meanwhile. That
         // would nest optimizations, each with its vectors in memory. See journal/search-memory.md.
-        let rank_queries = || Scanner::new(1).rank(&queries);
-        let results = thread::scope(|scope| scope.spawn(rank_queries).join())
-            .unwrap_or_else(|payload| panic::resume_unwind(payload));
+        let results = Scanner::rank_on_current_thread(&queries);
         let queries = queries.into_iter().zip(results);
         Self {
             queries: queries
