@@ -11,9 +11,11 @@ use pinrank_rpc::policy::LatencyEstimate;
 use pinrank_rpc::{Recovery, hedge};
 use rand::Rng;
 use rand::rngs::StdRng;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::checksum::{add_checksums, verify_response};
+use super::concurrent_read::MAX_UNANSWERED_READ_COUNT;
 use super::confirmation::describe_isolation;
 use super::members::{EndpointDirectory, EndpointSet};
 use super::{Catalog, Shared, metrics};
@@ -38,10 +40,14 @@ pub(super) struct Policy {
     attempt_timeout: Duration,
     /// Whether an endpoint may get another attempt while its earlier one is unanswered.
     reuses_late_endpoints: bool,
+    /// Whether a read first goes to several members at once.
+    pub(super) is_concurrent: bool,
 }
 
 impl Policy {
-    /// Small reads, which are on the path of every query.
+    /// The shared reads on the path of every request.
+    pub(super) const CONCURRENT_READ: Self = Self { is_concurrent: true, ..Self::POINT_READ };
+    /// Other small reads that a request may wait for.
     pub(super) const POINT_READ: Self = Self::hedge_after(Duration::from_millis(25));
     /// Listings and lease renewals, where early hedges would multiply the load of a busy catalog.
     pub(super) const BACKGROUND: Self = Self::hedge_after(Duration::from_millis(250));
@@ -64,6 +70,7 @@ impl Policy {
             hedge_delay: Some(delay),
             attempt_timeout: ATTEMPT_TIMEOUT,
             reuses_late_endpoints: false,
+            is_concurrent: false,
         }
     }
 }
@@ -76,6 +83,8 @@ pub(super) struct Endpoint {
     pub(super) success_count: AtomicUsize,
     /// The backend's connection count when the guard last held on this endpoint.
     pub(super) verified_connection_count: AtomicU64,
+    /// Each concurrent read holds one until it is answered.
+    pub(super) read_permits: Arc<Semaphore>,
 }
 
 impl Endpoint {
@@ -85,6 +94,7 @@ impl Endpoint {
             backend,
             success_count: AtomicUsize::new(0),
             verified_connection_count: AtomicU64::new(0),
+            read_permits: Semaphore::new(MAX_UNANSWERED_READ_COUNT).into(),
         }
     }
 
@@ -139,6 +149,15 @@ impl EndpointPool {
         self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR
     }
 
+    /// Returns the time after which an attempt under `policy` is late.
+    pub(super) fn get_hedge_delay(&self, policy: Policy) -> Duration {
+        policy.hedge_delay.unwrap_or(policy.attempt_timeout).max(self.get_min_hedge_delay())
+    }
+
+    pub(super) fn record_read_latency(&self, latency: Duration) {
+        self.read_latency.lock().record_sample(latency);
+    }
+
     /// Draws a duration from `minimum..=maximum`.
     pub(super) fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
         self.random.lock().random_range(minimum..=maximum)
@@ -185,7 +204,7 @@ impl EndpointPool {
             };
             tokio::try_join!(check_restore, confirm_response)?;
             if request.is_read() {
-                self.read_latency.lock().record_sample(start_time.elapsed());
+                self.record_read_latency(start_time.elapsed());
             }
             set.replace_preferred(first_index, index);
             self.directory.refresh_in_background(endpoint);

@@ -68,6 +68,17 @@ impl Catalog {
         endpoint: &Endpoint,
         limit: Duration,
     ) -> CallResult<()> {
+        self.evaluate_connection(endpoint, limit)
+            .await
+            .inspect_err(|error| self.report_if_damaged(error))
+    }
+
+    /// Like [`Self::verify_connection`], but a mismatch does not make later calls fail.
+    pub(super) async fn evaluate_connection(
+        &self,
+        endpoint: &Endpoint,
+        limit: Duration,
+    ) -> CallResult<()> {
         let connection_count = endpoint.backend.get_connection_count();
         if connection_count <= endpoint.verified_connection_count.load(Ordering::Acquire) {
             return Ok(());
@@ -81,14 +92,11 @@ impl Catalog {
         let result = response
             .map_err(|error| CallError::Unknown(Error::from(error).message))?
             .into_transaction();
-        if let Err(error) = check_revision(result.revision, minimum_revision) {
-            self.report_mismatch(error.clone());
-            return Err(CallError::Damaged(error));
-        }
+        check_revision(result.revision, minimum_revision).map_err(CallError::Damaged)?;
         if !result.succeeded {
-            return Err(CallError::Damaged(self.report_failed_guard()));
+            return Err(CallError::Damaged(create_guard_error()));
         }
-        self.check_not_restored(endpoint, limit).await?;
+        self.read_unrestored_position(endpoint, limit).await?;
         endpoint.verified_connection_count.fetch_max(connection_count, Ordering::AcqRel);
         Ok(())
     }
@@ -133,8 +141,17 @@ impl Catalog {
 
     /// Makes every later call fail, and returns the error.
     pub(crate) fn report_failed_guard(&self) -> Error {
-        let error = Error::unavailable("the catalog no longer confirms this node's identity");
-        self.report_mismatch(error.clone());
-        error
+        self.report_mismatch(create_guard_error());
+        create_guard_error()
     }
+
+    pub(super) fn report_if_damaged(&self, error: &CallError) {
+        if let CallError::Damaged(error) = error {
+            self.report_mismatch(error.clone());
+        }
+    }
+}
+
+pub(super) fn create_guard_error() -> Error {
+    Error::unavailable("the catalog no longer confirms this node's identity")
 }

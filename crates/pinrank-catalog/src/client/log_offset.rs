@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::failover::Endpoint;
+use super::guard::create_guard_error;
 use super::{ATTEMPT_TIMEOUT, Catalog};
 use crate::Revision;
 use crate::backend::{CallError, CallResult, LogPosition};
@@ -44,19 +45,29 @@ impl Catalog {
         let _ = self.shared.log_offset.set(offset);
     }
 
-    /// A restore is `Damaged`, and any other failure is `Unknown`.
+    /// Like [`Self::read_unrestored_position`], but a restore makes every later call fail.
     pub(super) async fn check_not_restored(
         &self,
         endpoint: &Endpoint,
         limit: Duration,
     ) -> CallResult<()> {
-        let Some(offset) = self.shared.log_offset.get() else { return Ok(()) };
+        let result = self.read_unrestored_position(endpoint, limit).await;
+        result.map(drop).inspect_err(|error| self.report_if_damaged(error))
+    }
+
+    /// Returns `None` if no offset is required. A restore is `Damaged`, and any other failure is
+    /// `Unknown`.
+    pub(super) async fn read_unrestored_position(
+        &self,
+        endpoint: &Endpoint,
+        limit: Duration,
+    ) -> CallResult<Option<LogPosition>> {
+        let Some(offset) = self.shared.log_offset.get() else { return Ok(None) };
         match endpoint.get_log_position(limit).await {
             Ok(Some(position)) if offset.is_violated_by(position) => {
-                Err(CallError::Damaged(self.report_failed_guard()))
+                Err(CallError::Damaged(create_guard_error()))
             }
-            Ok(_) => Ok(()),
-            Err(error) => Err(CallError::Unknown(error.message)),
+            result => result.map_err(|error| CallError::Unknown(error.message)),
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::failover::Endpoint;
 use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query};
-use crate::backend::{Backend, MemberList, Request};
+use crate::backend::{Backend, MemberId, MemberList, Request};
 
 /// The age at which the next call refreshes the member list in the background.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -33,6 +33,8 @@ pub(super) struct EndpointSet {
     preferred_index: AtomicUsize,
     /// The endpoint that confirmations try first.
     pub confirming_index: AtomicUsize,
+    /// Rotates the third call of concurrent reads over the other endpoints.
+    spare_index: AtomicUsize,
 }
 
 impl EndpointSet {
@@ -53,6 +55,36 @@ impl EndpointSet {
     pub fn replace_preferred(&self, old_index: usize, new_index: usize) {
         let order = Ordering::Relaxed;
         let _ = self.preferred_index.compare_exchange(old_index, new_index, order, order);
+    }
+
+    /// Returns up to three distinct endpoints, so that no single slow one delays a pair of replies.
+    pub fn select_concurrent_indexes(&self) -> Vec<usize> {
+        let mut indexes =
+            vec![self.get_preferred_index(), self.confirming_index.load(Ordering::Relaxed)];
+        indexes.dedup();
+        while indexes.len() < self.endpoints.len().min(3) {
+            let index = self.spare_index.fetch_add(1, Ordering::Relaxed) % self.endpoints.len();
+            if !indexes.contains(&index) {
+                indexes.push(index);
+            }
+        }
+        indexes
+    }
+
+    /// Makes later calls use the two endpoints that have answered a concurrent read first.
+    pub fn prefer_pair(&self, mut first_index: usize, mut second_index: usize) {
+        if second_index == self.get_preferred_index() {
+            (first_index, second_index) = (second_index, first_index);
+        }
+        self.preferred_index.store(first_index, Ordering::Relaxed);
+        self.confirming_index.store(second_index, Ordering::Relaxed);
+    }
+
+    /// Returns whether `member_id` advertises `address`, and no other member does.
+    pub fn is_own_address(&self, member_id: Option<MemberId>, address: &str) -> bool {
+        let members = self.list.members.iter();
+        let owners = members.filter(|member| member.addresses.iter().any(|own| own == address));
+        owners.map(|member| Some(member.id)).eq([member_id])
     }
 
     /// Lists each voter's ID and advertised addresses, for an error message.
@@ -81,6 +113,7 @@ impl EndpointDirectory {
             list: MemberList::default(),
             preferred_index: preferred_index.into(),
             confirming_index: preferred_index.into(),
+            spare_index: 0.into(),
         };
         Self { current_set: Arc::new(set).into(), connector, refresh_time: Instant::now().into() }
     }
@@ -124,6 +157,7 @@ impl EndpointDirectory {
         *self.current_set.write() = Arc::new(EndpointSet {
             preferred_index: convert_index(&old_set.preferred_index),
             confirming_index: convert_index(&old_set.confirming_index),
+            spare_index: 0.into(),
             seed_count: old_set.seed_count,
             endpoints,
             list,

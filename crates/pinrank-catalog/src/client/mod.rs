@@ -2,6 +2,7 @@
 
 mod alarms;
 mod checksum;
+mod concurrent_read;
 mod confirmation;
 mod evidence_requests;
 mod failover;
@@ -327,7 +328,10 @@ impl Catalog {
         if !request.is_read() {
             return pool.call(request, policy).await;
         }
-        let response = pool.read_with_fallback(request, policy).await?;
+        let response = match policy.is_concurrent {
+            true => Box::pin(self.read_concurrently(request)).await?,
+            false => pool.read_with_fallback(request, policy).await?,
+        };
         if response.get_revision() >= Some(minimum_revision) {
             return Ok(response);
         }

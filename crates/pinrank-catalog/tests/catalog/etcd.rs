@@ -87,6 +87,9 @@ async fn a_member_that_has_lost_records_is_outvoted() {
         assert_eq!(head.unwrap().value, "lost-1");
         assert!(cluster.connect_client().await.get("key/bar").await.unwrap().is_some());
         assert_eq!(cluster.connect_client().await.list("key/").await.unwrap().entries.len(), 2);
+        let entries = cluster.connect_client().await.get_many(&["key/head", "key/bar"]).await;
+        let values = entries.unwrap().into_iter().map(|entry| entry.unwrap().value);
+        assert_eq!(Vec::from_iter(values), ["lost-1", "lost-2"]);
     }
 }
 

@@ -11,7 +11,7 @@ use pinrank_catalog::{
 use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
 use pinrank_core::{Error, LeaseId, Result, TokenId};
 use pinrank_rpc::{Caller, TokenLimits};
-use pinrank_table::{LeaseRequester, REVOKED_TOKEN_PREFIX, validate_name};
+use pinrank_table::{LeaseRequester, Pin, REVOKED_TOKEN_PREFIX, validate_name};
 use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
@@ -39,9 +39,36 @@ impl Coordinator {
     /// Fails if the caller's token ended before this call. It reads the catalog, because this
     /// node's watch of the revocations can lag by seconds.
     pub async fn confirm_token(&self, caller: &Caller) -> Result<()> {
+        self.context.authenticator.confirm_caller(caller)?;
+        self.check_revocation(caller, self.context.tables.is_token_revoked(caller.token_id).await?)
+    }
+
+    /// Returns the outcome of `pinning` on `table`, unless that may show a commit that followed the
+    /// end of the caller's token. The token normally shares the catalog read of the pin.
+    pub(super) async fn confirm_token_during(
+        &self,
+        caller: &Caller,
+        table: &str,
+        pinning: impl Future<Output = Result<Pin>>,
+    ) -> Result<Pin> {
+        let token_read = self.context.tables.read_revocation_and_head(caller.token_id, table);
+        // The pin's read is queued first, so it is not answered by a later transaction.
+        let (pin, token_read) = tokio::join!(biased; pinning, token_read);
+        match (pin.as_ref().map(|pin| pin.snapshot().id), token_read) {
+            (Ok(id), Ok((is_revoked, Some(head))))
+                if id.table_id == head.table_id && id.version <= head.version =>
+            {
+                self.check_revocation(caller, is_revoked)?;
+            }
+            (Err(error), _) if error.is_retryable() => {}
+            _ => self.confirm_token(caller).await?,
+        }
+        pin
+    }
+
+    fn check_revocation(&self, caller: &Caller, is_revoked: bool) -> Result<()> {
         let authenticator = &self.context.authenticator;
-        authenticator.confirm_caller(caller)?;
-        if self.context.tables.is_token_revoked(caller.token_id).await? {
+        if is_revoked {
             authenticator.revoke_tokens([caller.token_id]);
         }
         authenticator.confirm_caller(caller)

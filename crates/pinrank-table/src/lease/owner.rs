@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
-use pinrank_core::{Error, Result, TokenId};
+use pinrank_core::{Error, Result, SnapshotId, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use super::exact::LeaseRecord;
 use super::hold::{Hold, Holder, LeaseTerms};
 use crate::Tables;
-use crate::keys::{LEASE_PREFIX, TableKeys, parse_key_suffix};
+use crate::keys::{LEASE_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 
 /// Followed by the ID of a revoked token. No lease is granted to that token while the key exists.
 pub const REVOKED_TOKEN_PREFIX: &str = "tokens/revoked/";
@@ -44,6 +44,17 @@ impl Tables {
     pub async fn is_token_revoked(&self, token_id: TokenId) -> Result<bool> {
         let key = format!("{REVOKED_TOKEN_PREFIX}{token_id}");
         Ok(self.inner.reader.read_value::<TokenId>(key).await?.is_some())
+    }
+
+    /// Like [`Self::is_token_revoked`], and also returns the head of table `name` at the same revision.
+    pub async fn read_revocation_and_head(
+        &self,
+        token_id: TokenId,
+        name: &str,
+    ) -> Result<(bool, Option<SnapshotId>)> {
+        let keys = [format!("{REVOKED_TOKEN_PREFIX}{token_id}"), format_head_key(name)?];
+        let [revocation, head] = self.inner.reader.read_entries(keys).await?;
+        Ok((revocation.is_some(), head.map(|entry| entry.decode()).transpose()?))
     }
 
     /// Ends every lease of `token_id`. Call it after the token's revocation is in the catalog.

@@ -314,13 +314,8 @@ impl Coordinator {
         Ok((header, block, SessionGuard::new(&self.cursors, session.cursor, guard)))
     }
 
-    /// Confirms the token after the pin, so that the snapshot has no commit that followed its end.
     async fn pin_for_caller(&self, caller: &Caller, request: &ReadRequest) -> Result<Pin> {
-        let pin = self.pin_request(request).await;
-        if !pin.as_ref().is_err_and(Error::is_retryable) {
-            self.confirm_token(caller).await?;
-        }
-        pin
+        self.confirm_token_during(caller, &request.table, self.pin_request(request)).await
     }
 
     async fn pin_request(&self, request: &ReadRequest) -> Result<Pin> {

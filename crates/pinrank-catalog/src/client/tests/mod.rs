@@ -1,5 +1,7 @@
 //! Failover across three simulated endpoints of one in-memory catalog.
 
+mod concurrent_reads;
+
 use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
