@@ -84,6 +84,19 @@ def test_late_action_misses_a_recreated_table(cluster, client, stock_client, tab
     assert table.describe()["version"] == 1
 
 
+@pytest.mark.parametrize("request_id", [None, "reused"])
+def test_next_takedown_reaches_a_recreated_table(cluster, client, table, request_id):
+    other_table = cluster.connect_client().open_table(table.name)
+    for _ in range(3):
+        assert other_table.take_down([1], request_id=request_id).row_count == 1
+        assert table.count_rows() == len(PHOTOS) - 1
+        client.drop_table(table.name)
+        create_table(client, table.name, PHOTOS)
+    client.drop_table(table.name)
+    with pytest.raises(pinrank.NotFoundError):
+        other_table.take_down([1], request_id=request_id)
+
+
 @pytest.mark.parametrize("mode", ["upsert", "merge"])
 def test_late_rows_miss_a_recreated_table(cluster, client, stock_client, table, mode):
     rows = PHOTOS.drop_columns("image")

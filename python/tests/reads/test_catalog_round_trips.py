@@ -7,6 +7,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import count
 
 import pytest
 
@@ -155,3 +156,9 @@ def test_search_takes_one_round_trip_without_any_one_member(gated_table):
 def test_search_does_not_wait_for_the_read_of_an_earlier_one(gated_table):
     table, gates = gated_table
     check_round_trips(1, gates, [lambda: search_table(table)] * 2)
+
+
+def test_takedown_takes_three_round_trips(gated_table):
+    (table, gates), ids = gated_table, count(1)
+    table.take_down([next(ids)])
+    check_round_trips(3, gates, [lambda: table.take_down([next(ids)])])

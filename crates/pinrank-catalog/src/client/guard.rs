@@ -34,6 +34,10 @@ impl Catalog {
         *self.shared.guard.lock() = Some(Guard { compares, last_reply_time: Instant::now() });
     }
 
+    pub(super) fn get_guard(&self) -> Option<Vec<Compare>> {
+        self.shared.guard.lock().as_ref().map(|guard| guard.compares.clone())
+    }
+
     pub(crate) fn find_guard_compare(&self, key: &str) -> Option<Compare> {
         let guard = self.shared.guard.lock();
         guard.as_ref()?.compares.iter().find(|compare| compare.range.start == key).cloned()
@@ -83,8 +87,7 @@ impl Catalog {
         if connection_count <= endpoint.verified_connection_count.load(Ordering::Acquire) {
             return Ok(());
         }
-        let compares = self.shared.guard.lock().as_ref().map(|guard| guard.compares.clone());
-        let Some(compares) = compares else { return Ok(()) };
+        let Some(compares) = self.get_guard() else { return Ok(()) };
         // The deletion sends the read through etcd's log, where no election blocks it.
         let read = Transaction::new(compares, []).with_failure([Operation::delete(PROBE_KEY)]);
         let (request, minimum_revision) = (Request::Transact(read), self.get_highest_revision());

@@ -26,13 +26,14 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, SetOnce, mpsc};
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 
 #[cfg(test)]
 pub(crate) use self::checksum::encode_stored_value;
 pub use self::checksum::{decode_stored_value, has_checksum_mismatch};
-pub(crate) use self::evidence_requests::EvidenceRequest;
+use self::evidence_requests::EvidenceClient;
+pub(crate) use self::evidence_requests::{EvidenceRequest, EvidenceWork};
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
 pub(crate) use self::format_level::FORMAT_LEVEL_KEY;
@@ -78,7 +79,7 @@ struct Shared {
     log_offset: SetOnce<LogOffset>,
     /// Notified when this handle has changed a key outside `cluster/`.
     data_written: Notify,
-    evidence_requests: Mutex<Option<mpsc::Sender<EvidenceRequest>>>,
+    evidence_client: Mutex<Option<Arc<EvidenceClient>>>,
 }
 
 impl Catalog {
@@ -175,7 +176,7 @@ impl Catalog {
             guard: Mutex::default(),
             log_offset: SetOnce::new(),
             data_written: Notify::new(),
-            evidence_requests: Mutex::default(),
+            evidence_client: Mutex::default(),
         });
         Self { shared }
     }

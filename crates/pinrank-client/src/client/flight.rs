@@ -2,19 +2,17 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
 use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{
-    Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety,
-    generate_request_id, get_retry_safety,
+    Action, Delete, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, TakeDown,
+    Update, generate_request_id, get_retry_safety,
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::{PROGRESS_HEADER, convert_from_status};
-use pinrank_rpc::load::ResolveTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tonic::transport::Channel;
@@ -24,9 +22,8 @@ use super::Client;
 use super::abandonment::{Call, await_with_cleanup};
 use super::coordinator::Coordinator;
 use super::failover::CallKind;
+use super::table_ids::find_unresolved_table;
 
-/// Resolving a name takes one catalog read, which fails sooner by itself.
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A smaller action cannot delay a ping for long, so it needs no reports of progress.
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
@@ -51,14 +48,33 @@ impl Client {
             RetrySafety::Deduplicated => CallKind::Write,
             RetrySafety::AtMostOnce => CallKind::AtMostOnce,
         };
-        if matches!(kind, CallKind::Write) && body.is_object() && body["request_id"].is_null() {
+        let needs_request_id =
+            matches!(kind, CallKind::Write) && body.is_object() && body["request_id"].is_null();
+        if needs_request_id {
             body["request_id"] = generate_request_id().into();
+        }
+        // A caller's own request ID may have a record in a dropped table, which would acknowledge it.
+        if needs_request_id
+            && [TakeDown::NAME, Delete::NAME, Update::NAME].contains(&name)
+            && let Some(table) = find_unresolved_table(&body)
+        {
+            return self.send_to_known_table(name, table, &body).await;
         }
         let first_node = match kind {
             CallKind::Idempotent => None,
             _ => self.add_table_id(&mut body, None).await?,
         };
-        let action = &arrow_flight::Action::new(name, encode_json(&body)?);
+        self.send_action(name, kind, &body, first_node).await
+    }
+
+    pub(super) async fn send_action<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        kind: CallKind<'_>,
+        body: &serde_json::Value,
+        first_node: Option<Arc<Coordinator>>,
+    ) -> Result<T> {
+        let action = &arrow_flight::Action::new(name, encode_json(body)?);
         let attempt = |channel| async move {
             let (mut flight, mut request) =
                 (create_flight_client(channel), self.create_request(action.clone()));
@@ -75,31 +91,6 @@ impl Client {
             await_with_cleanup(Box::pin(call), clean_up).await
         };
         decode_result(&self.call_flight(kind, first_node, attempt).await?.body)
-    }
-
-    /// Sets the `table_id` of a `body` that names a table, by asking `worker` or any coordinator.
-    /// An abandoned attempt can arrive at any later time, when another table may have the name.
-    /// The ID is not cached, because a later call must reach the table that then has the name.
-    ///
-    /// Returns the node that answered. The call continues there, so that it takes one turn in the
-    /// rotation over the coordinators.
-    pub(super) async fn add_table_id(
-        &self,
-        body: &mut serde_json::Value,
-        worker: Option<&Arc<Coordinator>>,
-    ) -> Result<Option<Arc<Coordinator>>> {
-        // Only the caller knows which table a `base_version` belongs to.
-        let needs_id = body["table_id"].is_null() && body["base_version"].is_null();
-        let Some(name) = body["table"].as_str().filter(|_| needs_id) else { return Ok(None) };
-        let request = &ResolveTable { table: name.to_owned() };
-        let attempt = |node: Arc<Coordinator>| async move {
-            Ok((node.rpc_client.call(&node.address, request, RESOLVE_TIMEOUT).await?, node))
-        };
-        let with_worker = worker.map(|worker| self.coordinators.add_worker(worker.clone()));
-        let nodes = with_worker.as_ref().unwrap_or(&self.coordinators);
-        let (table_id, node) = nodes.call_any(CallKind::Idempotent, worker, attempt).await?;
-        body["table_id"] = table_id.to_string().into();
-        Ok(Some(node))
     }
 
     fn release_abandoned_pin(&self, call: Call<Result<arrow_flight::Result, Status>>) -> Call<()> {

@@ -7,6 +7,7 @@ mod failover;
 mod flight;
 mod load_target;
 mod remote_plan;
+mod table_ids;
 mod throttle;
 mod write;
 
@@ -22,6 +23,7 @@ use tonic::metadata::AsciiMetadataValue;
 use self::coordinator::{Coordinator, parse_url};
 use self::failover::CoordinatorSet;
 use self::remote_plan::RemotePlanService;
+use self::table_ids::KnownTableIds;
 pub use self::write::WriteData;
 use crate::{BlobFetcher, ResultStream, StreamOptions};
 
@@ -60,6 +62,7 @@ impl ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     coordinators: Arc<CoordinatorSet>,
+    known_table_ids: Arc<KnownTableIds>,
     fetcher: BlobFetcher,
     authorization: AsciiMetadataValue,
     stream_options: StreamOptions,
@@ -121,6 +124,7 @@ impl Client {
                 coordinators.clone(),
                 options.retry_timeout,
             )),
+            known_table_ids: Arc::default(),
             fetcher: BlobFetcher::new(rpc_client),
             authorization,
             stream_options: options.stream,

@@ -14,6 +14,15 @@ use super::{Coordinator, metrics};
 use crate::status;
 
 const DEFAULT_LEASE_TTL_SECONDS: u64 = 60;
+/// The actions that only make one commit, whose evidence the writer stores.
+const COMMIT_ACTION_NAMES: [&str; 6] = [
+    Delete::NAME,
+    Update::NAME,
+    TakeDown::NAME,
+    LiftTakedown::NAME,
+    RestoreVersion::NAME,
+    AddColumns::NAME,
+];
 
 impl Coordinator {
     /// Runs action `name` if the token in the header value `authorization` allows it.
@@ -58,7 +67,7 @@ impl Coordinator {
                         $(let $caller = &caller;)?
                         let output: <$action as Action>::Output =
                             Box::pin(metrics::observe_request(name, async { $output })).await?;
-                        if is_state_change::<$action>() {
+                        if is_state_change::<$action>() && !COMMIT_ACTION_NAMES.contains(&name) {
                             tables.catalog().wait_for_evidence().await;
                         }
                         serde_json::to_vec(&output).map_err(Error::internal)

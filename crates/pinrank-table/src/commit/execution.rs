@@ -1,6 +1,7 @@
 //! Executes one write on this node: prepare, preload and submit, until it commits.
 //!
-//! A takedown takes two round trips: the lookup of its IDs or its predicate, and the transaction.
+//! A takedown takes three round trips here: the lookup of its IDs or its predicate, the transaction,
+//! and the confirmation by a second etcd member.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -31,13 +32,18 @@ const RECORD_READ_DELAY: Duration = Duration::from_millis(200);
 const MAX_STALE_COUNT: u32 = 12;
 
 impl TableWriter {
-    /// Commits `request` through this node's queue, unless it is committed already.
+    /// Commits `request` through this node's queue, unless it is committed already. This node has
+    /// evidence of the commit when it returns the acknowledgment.
     pub(super) async fn execute_request(
         &self,
         request: &Arc<WriteRequest>,
     ) -> Result<Acknowledgment> {
         let mut may_commit_late = false;
         let mut result = self.commit_or_refuse(request, &mut may_commit_late).await;
+        if result.is_ok() {
+            measure_phase("evidence", self.context.tables.catalog().wait_for_commit_evidence())
+                .await;
+        }
         if let Err(error) = &result
             && needs_fence(error)
             && let Some(fence) = Fence::for_request(self, request)

@@ -7,7 +7,9 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_catalog::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
+use pinrank_catalog::{
+    Catalog, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction,
+};
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, Result, SnapshotId, TableId};
 use pinrank_rpc::trace::record_phase;
@@ -24,8 +26,8 @@ use crate::keys::format_head_key;
 use crate::selector::create_dropped_error;
 use crate::{PreparedAppend, compare_head};
 
-/// The part of a transaction that is reserved for the log entry and for one more write.
-const RESERVED_OPERATION_COUNT: usize = 24;
+/// The part of a transaction that is reserved for the log entry, one more write and the checkpoint.
+const RESERVED_OPERATION_COUNT: usize = 24 + Catalog::CHECKPOINT_OPERATION_COUNT;
 /// A group whose acknowledgments list this many IDs is full. One more write can list 100,000.
 const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
 const MAX_CONTENTION_BACKOFF_MS: u64 = 50;
@@ -233,7 +235,7 @@ impl TableQueue {
         let append = self.complete_transaction(group).await?;
         // The request records make the transaction idempotent.
         let result =
-            tables.catalog().transact_idempotent(std::mem::take(&mut group.transaction)).await?;
+            tables.catalog().commit_with_checkpoint(std::mem::take(&mut group.transaction)).await?;
         if result.succeeded {
             append.map(|append| tables.publish(append));
             metrics::GROUP_WRITES.observe(group.members.len() as f64);

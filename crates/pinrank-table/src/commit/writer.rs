@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use pinrank_catalog::Membership;
+use pinrank_catalog::{FormatLevel, Membership};
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
@@ -199,6 +199,7 @@ impl TableWriter {
     }
 
     /// The name is resolved at most once, so that no attempt reaches a table that takes it later.
+    /// The node that executes the write stores its evidence before this returns.
     async fn commit_write(&self, write: WriteRows, mutation: Mutation) -> Result<Acknowledgment> {
         let expected_id = get_expected_table_id(&write)?;
         let WriteRows { table: table_name, request_id, base_version, .. } = write;
@@ -219,7 +220,14 @@ impl TableWriter {
             mutation,
             import_chunk: None,
         };
-        self.route_request(request).await
+        let catalog = self.context.tables.catalog();
+        // A node of release 0.2.0 stores no evidence of a write that was forwarded to it.
+        let may_lack_evidence = catalog.get_format_level() < FormatLevel::RELEASE_0_3;
+        let acknowledgment = self.route_request(request).await?;
+        if may_lack_evidence {
+            catalog.wait_for_evidence().await;
+        }
+        Ok(acknowledgment)
     }
 
     /// Pins the newest version of the table that `write` names.

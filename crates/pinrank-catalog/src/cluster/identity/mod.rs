@@ -238,8 +238,8 @@ async fn open_identity(
     witness.catalog.read_format_level().await?;
     witness.catalog.set_guard(witness.create_guard());
     witness.persist_evidence().await;
-    let requests = witness.catalog.subscribe_to_evidence_requests();
-    let _task = spawn_shared_task(witness.clone().run(requests));
+    let work = witness.catalog.subscribe_to_evidence_work(witness.create_checkpoint_put());
+    let _task = spawn_shared_task(witness.clone().run(work));
     Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
 }
 

@@ -452,6 +452,24 @@ async fn requested_evidence_covers_the_last_write_of_another_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_commit_is_its_own_checkpoint() {
+    let cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    // The next periodic checkpoint is a second away.
+    cluster.write_value(0, 1).await;
+    sleep(Duration::from_millis(100)).await;
+    let backup = cluster.create_backup().await;
+    let catalog = cluster.map_node(0, |node| node.catalog.clone()).unwrap();
+    let commit = Transaction::new([], [Operation::put(DATA_KEY, encode_value(&2_u64))]);
+    let revision = catalog.commit_with_checkpoint(commit).await.unwrap().revision;
+    catalog.wait_for_commit_evidence().await;
+    assert_eq!(catalog.get_revision().await, Ok(revision));
+    cluster.kill_node(0).await;
+    cluster.restore_backup(&backup, 100).await;
+    assert_eq!(cluster.start_node(0).await.unwrap_err().code, ErrorCode::DataCorrupted);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_with_a_raised_revision_is_refused_behind_a_proxy() {
     let cluster = Cluster::new(false);
     cluster.start_node(0).await.unwrap();

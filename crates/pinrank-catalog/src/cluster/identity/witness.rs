@@ -10,7 +10,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, Result};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::EvidenceStore;
@@ -18,11 +18,11 @@ use super::evidence::{ClusterState, Evidence, WitnessRecord};
 use super::restore::{RESTORE_ID_KEY, detect_restore};
 use super::stored::write_evidence;
 use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, encode_cluster_id, format_witness_key};
-use crate::client::{EvidenceRequest, FORMAT_LEVEL_KEY};
+use crate::client::{EvidenceRequest, EvidenceWork, FORMAT_LEVEL_KEY};
 use crate::cluster::member_view::MEMBER_PREFIX;
 use crate::{
     Catalog, Compare, CompareOperator, CompareTarget, FormatLevel, KeyRange, Operation, RangeQuery,
-    Transaction, encode_value,
+    Revision, Transaction, encode_value,
 };
 
 /// The shortest time between two checkpoints of a node that writes data.
@@ -93,13 +93,15 @@ impl Witness {
     }
 
     /// Writes checkpoints until the catalog is refused, and then sets `failure`.
-    pub async fn run(self: Arc<Self>, requests: mpsc::Receiver<EvidenceRequest>) {
+    pub async fn run(self: Arc<Self>, work: EvidenceWork) {
+        let EvidenceWork { requests, committed_revision, stored_revision } = work;
         let mismatch = tokio::select! {
             biased;
             error = self.catalog.wait_for_mismatch() => error,
             () = self.wait_for_state_change() => self.catalog.report_failed_guard(),
             error = self.write_checkpoints() => error,
             never = self.write_requested_checkpoints(requests) => match never {},
+            never = self.store_commit_evidence(committed_revision, stored_revision) => match never {},
         };
         let _ = self.failure.set(self.diagnose_mismatch(mismatch).await);
     }
@@ -118,9 +120,8 @@ impl Witness {
 
     /// Writes a checkpoint to the catalog only. Returns the number of members.
     async fn write_record(&self) -> Result<u32> {
-        let key = format_witness_key(self.evidence.lock().node_id);
         let operations = [
-            Operation::put(key, encode_value(&self.record)),
+            self.create_checkpoint_put(),
             Operation::Get(RangeQuery::new(KeyRange::prefix(MEMBER_PREFIX)).with_limit(0)),
             Operation::get(FORMAT_LEVEL_KEY),
         ];
@@ -129,13 +130,37 @@ impl Witness {
         if !result.succeeded {
             return Err(self.catalog.report_failed_guard());
         }
-        {
-            let checkpoint = &mut self.evidence.lock().checkpoint;
-            checkpoint.revision = checkpoint.revision.max(result.revision);
-        }
-        self.catalog.set_guard(self.create_guard());
+        self.record_checkpoint(result.revision);
         self.catalog.observe_format_level(result.reads[1].entries.first())?;
         Ok(result.reads[0].key_count as u32)
+    }
+
+    /// Returns the write that is a checkpoint if its transaction compares the guard.
+    pub fn create_checkpoint_put(&self) -> Operation {
+        Operation::put(format_witness_key(self.evidence.lock().node_id), encode_value(&self.record))
+    }
+
+    fn record_checkpoint(&self, revision: Revision) {
+        {
+            let checkpoint = &mut self.evidence.lock().checkpoint;
+            checkpoint.revision = checkpoint.revision.max(revision);
+        }
+        self.catalog.set_guard(self.create_guard());
+    }
+
+    /// Stores the evidence of the checkpoints that were part of commits.
+    async fn store_commit_evidence(
+        self: &Arc<Self>,
+        mut committed_revision: watch::Receiver<Revision>,
+        stored_revision: watch::Sender<Revision>,
+    ) -> Infallible {
+        while committed_revision.changed().await.is_ok() {
+            let revision = *committed_revision.borrow_and_update();
+            self.record_checkpoint(revision);
+            self.persist_evidence().await;
+            stored_revision.send_replace(revision);
+        }
+        std::future::pending().await
     }
 
     /// One checkpoint serves all requests that precede it. The store gets only the periodic ones,

@@ -164,7 +164,10 @@ impl RequestRecord {
                 return Err(self.create_reuse_error());
             }
         }
-        self.acknowledge_repeat(writer, request.fingerprint).await
+        let acknowledgment = self.acknowledge_repeat(writer, request.fingerprint).await?;
+        // The node that committed the write may have stopped before it stored the evidence.
+        writer.context.tables.catalog().wait_for_evidence().await;
+        Ok(acknowledgment)
     }
 
     fn create_reuse_error(&self) -> Error {
