@@ -15,7 +15,7 @@ still compile.
 **Test:** `test_late_action_misses_a_recreated_table`, `test_late_rows_miss_a_recreated_table`,
 `test_late_create_revives_no_table`. They record what the client sent, and send it again.
 
-**Cost:** One more round trip and one catalog read for each write.
+**Cost:** One more round trip and one catalog read for each write. Takedowns later [avoided it](../catalog-round-trips.md).
 
 **Wrong guesses:** As two independent calls, the lookup and the write would each take a turn in the rotation, so that
 one of two coordinators got all writes. The write therefore starts on the node that answered the lookup.

@@ -15,4 +15,4 @@ Concurrent acknowledgments share one, outside the table's commit queue.
 
 **Cost and alternatives:** Each acknowledgment waits for one more catalog write and a directory sync. After 2 s it is sent anyway,
 because the commit is durable and a stalled disk must not stop takedowns. A node
-[without such evidence](restored-snapshot-is-served.md) needs another check.
+[without such evidence](restored-snapshot-is-served.md) needs another check. A commit later [became its own checkpoint](../catalog-round-trips.md).
