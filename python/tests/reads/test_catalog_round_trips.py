@@ -94,8 +94,14 @@ def check_round_trips(expected_count, *arguments):
     assert min(counts) == expected_count, counts
 
 
+@pytest.fixture(scope="module", params=[0, 1], ids=["host", "own-etcd"])
+def status_count(request):
+    """The calls of etcd's status after a read, which `pinrank host` turns off."""
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def gated_table(tmp_path_factory):
+def gated_table(tmp_path_factory, status_count):
     """A table on one node, and the gates between that node and three etcd members."""
     directory = tmp_path_factory.mktemp("gated")
     with ExitStack() as stack:
@@ -130,6 +136,7 @@ def gated_table(tmp_path_factory):
             *[BINARY_PATH, "node", f"--catalog=etcd://{','.join(addresses[:3])}", secret_option],
             *["--store=none", "--replicas=1", f"--data-dir={directory}/node"],
             *[f"--listen={addresses[9]}", f"--http-listen={addresses[10]}"],
+            *([] if status_count else ["--no-catalog-proxy"]),
         )
         command = [BINARY_PATH, "token", "create", secret_option, "--role=admin"]
         token = subprocess.check_output(command, text=True).strip()
@@ -147,18 +154,18 @@ def search_table(table):
     assert table.search(PHOTOS["embedding"][0].as_py(), k=1, columns=["id"]).to_arrow().num_rows
 
 
-def test_search_takes_one_round_trip_without_any_one_member(gated_table):
+def test_search_takes_one_round_trip_without_any_one_member(gated_table, status_count):
     table, gates = gated_table
     for silent_gate in [None, *gates]:
-        check_round_trips(1, gates, [lambda: search_table(table)], silent_gate)
+        check_round_trips(1 + status_count, gates, [lambda: search_table(table)], silent_gate)
 
 
-def test_search_does_not_wait_for_the_read_of_an_earlier_one(gated_table):
+def test_search_does_not_wait_for_the_read_of_an_earlier_one(gated_table, status_count):
     table, gates = gated_table
-    check_round_trips(1, gates, [lambda: search_table(table)] * 2)
+    check_round_trips(1 + status_count, gates, [lambda: search_table(table)] * 2)
 
 
-def test_takedown_takes_three_round_trips(gated_table):
+def test_takedown_takes_three_round_trips(gated_table, status_count):
     (table, gates), ids = gated_table, count(1)
     table.take_down([next(ids)])
-    check_round_trips(3, gates, [lambda: table.take_down([next(ids)])])
+    check_round_trips(3 + status_count, gates, [lambda: table.take_down([next(ids)])])

@@ -17,19 +17,18 @@ use tokio::time::{Instant, sleep, timeout};
 use super::failover::{Endpoint, Policy};
 use super::members::EndpointSet;
 use super::{ATTEMPT_TIMEOUT, Catalog};
-use crate::backend::{CallError, CallResult, LogPosition, Request, Response};
-use crate::{KeyValue, Operation, Revision, Transaction};
+use crate::backend::{CallError, CallResult, Request, Response};
+use crate::{KeyValue, Operation, Transaction};
 
 /// The concurrent reads that one endpoint may leave unanswered before it gets no more.
 pub(super) const MAX_UNANSWERED_READ_COUNT: usize = 16;
 /// A failed read counts as unanswered for this long, which limits the calls to a dead member.
 const FAILURE_COOLDOWN: Duration = Duration::from_secs(1);
-/// The writes that a member may apply between a status call and the read that was sent with it.
-const MAX_REVISION_LEAD: Revision = 16;
 
 impl Catalog {
     /// Reads 1 to [`MAX_TRANSACTION_OPERATIONS`](crate::MAX_TRANSACTION_OPERATIONS) `keys` at one
-    /// revision. Unlike [`get`](Self::get), it asks up to three members and takes one round trip.
+    /// revision. Unlike [`get`](Self::get), it asks up to three members and takes one round trip,
+    /// or two if an endpoint may be a proxy.
     pub async fn get_many(&self, keys: &[&str]) -> Result<Vec<Option<KeyValue>>> {
         assert!(!keys.is_empty(), "etcd does not linearize a transaction without operations");
         let transaction = Transaction::new([], keys.iter().copied().map(Operation::get));
@@ -103,7 +102,7 @@ impl Catalog {
         let permit = set.endpoints[index].read_permits.clone().try_acquire_owned().ok()?;
         let (catalog, set, request) = (self.clone(), set.clone(), request.clone());
         Some(tokio::spawn(async move {
-            let result = catalog.read_at_member(&set, &set.endpoints[index], &request).await;
+            let result = catalog.read_at_member(&set.endpoints[index], &request).await;
             if let Err(CallError::Damaged(error)) = &result {
                 let endpoint = &set.endpoints[index].address;
                 tracing::error!(%error, endpoint, "ignoring a reply of the catalog");
@@ -120,27 +119,12 @@ impl Catalog {
 
     /// A member with another history is only left out, because it may be the one damaged member.
     /// If no two members have this node's history, the ordinary read reports the mismatch.
-    async fn read_at_member(
-        &self,
-        set: &EndpointSet,
-        endpoint: &Endpoint,
-        request: &Request,
-    ) -> CallResult<Response> {
-        let read_position = || async {
-            match self.shared.may_use_proxy {
-                true => self.read_unrestored_position(endpoint, ATTEMPT_TIMEOUT).await,
-                false => Ok(None),
-            }
-        };
-        let (position, response) =
-            tokio::try_join!(biased; read_position(), endpoint.call(request, ATTEMPT_TIMEOUT))?;
+    async fn read_at_member(&self, endpoint: &Endpoint, request: &Request) -> CallResult<Response> {
+        let response = endpoint.call(request, ATTEMPT_TIMEOUT).await?;
         self.evaluate_connection(endpoint, ATTEMPT_TIMEOUT).await?;
         // Only a later status proves that a proxy did not pass the read to a restored cluster.
-        if position.is_some_and(|position| {
-            !set.is_own_address(response.get_member_id(), &endpoint.address)
-                || !is_simultaneous(position, &response)
-        }) {
-            read_position().await?;
+        if self.shared.may_use_proxy {
+            self.evaluate_log_offset(endpoint, ATTEMPT_TIMEOUT).await?;
         }
         Ok(response)
     }
@@ -155,10 +139,4 @@ fn is_pair(first: &Response, second: &Response) -> bool {
     let [first_entries, second_entries] =
         [first, second].map(|result| result.reads.iter().map(|read| &read.entries));
     first_id != second_id && first_entries.eq(second_entries)
-}
-
-/// A restored cluster is behind the original or, if the operator raised its revision, far ahead.
-fn is_simultaneous(position: LogPosition, response: &Response) -> bool {
-    let revisions = position.revision..=position.revision + MAX_REVISION_LEAD;
-    response.get_revision().is_some_and(|revision| revisions.contains(&revision))
 }

@@ -99,7 +99,7 @@ impl Catalog {
         if !result.succeeded {
             return Err(CallError::Damaged(create_guard_error()));
         }
-        self.read_unrestored_position(endpoint, limit).await?;
+        self.evaluate_log_offset(endpoint, limit).await?;
         endpoint.verified_connection_count.fetch_max(connection_count, Ordering::AcqRel);
         Ok(())
     }

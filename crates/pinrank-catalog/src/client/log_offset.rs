@@ -45,29 +45,29 @@ impl Catalog {
         let _ = self.shared.log_offset.set(offset);
     }
 
-    /// Like [`Self::read_unrestored_position`], but a restore makes every later call fail.
+    /// Like [`Self::evaluate_log_offset`], but a restore makes every later call fail.
     pub(super) async fn check_not_restored(
         &self,
         endpoint: &Endpoint,
         limit: Duration,
     ) -> CallResult<()> {
-        let result = self.read_unrestored_position(endpoint, limit).await;
-        result.map(drop).inspect_err(|error| self.report_if_damaged(error))
+        let result = self.evaluate_log_offset(endpoint, limit).await;
+        result.inspect_err(|error| self.report_if_damaged(error))
     }
 
-    /// Returns `None` if no offset is required. A restore is `Damaged`, and any other failure is
-    /// `Unknown`.
-    pub(super) async fn read_unrestored_position(
+    /// A restore is `Damaged`, and any other failure is `Unknown`.
+    pub(super) async fn evaluate_log_offset(
         &self,
         endpoint: &Endpoint,
         limit: Duration,
-    ) -> CallResult<Option<LogPosition>> {
-        let Some(offset) = self.shared.log_offset.get() else { return Ok(None) };
+    ) -> CallResult<()> {
+        let Some(offset) = self.shared.log_offset.get() else { return Ok(()) };
         match endpoint.get_log_position(limit).await {
             Ok(Some(position)) if offset.is_violated_by(position) => {
                 Err(CallError::Damaged(create_guard_error()))
             }
-            result => result.map_err(|error| CallError::Unknown(error.message)),
+            Ok(_) => Ok(()),
+            Err(error) => Err(CallError::Unknown(error.message)),
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::failover::Endpoint;
 use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query};
-use crate::backend::{Backend, MemberId, MemberList, Request};
+use crate::backend::{Backend, MemberList, Request};
 
 /// The age at which the next call refreshes the member list in the background.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -78,13 +78,6 @@ impl EndpointSet {
         }
         self.preferred_index.store(first_index, Ordering::Relaxed);
         self.confirming_index.store(second_index, Ordering::Relaxed);
-    }
-
-    /// Returns whether `member_id` advertises `address`, and no other member does.
-    pub fn is_own_address(&self, member_id: Option<MemberId>, address: &str) -> bool {
-        let members = self.list.members.iter();
-        let owners = members.filter(|member| member.addresses.iter().any(|own| own == address));
-        owners.map(|member| Some(member.id)).eq([member_id])
     }
 
     /// Lists each voter's ID and advertised addresses, for an error message.

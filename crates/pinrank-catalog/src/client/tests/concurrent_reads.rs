@@ -11,8 +11,6 @@ const ROUND_TRIP: Duration = Duration::from_millis(10);
 struct DelayedMember {
     inner: Arc<dyn Backend>,
     is_restored: Arc<AtomicBool>,
-    /// How far the revision in its status is ahead of the one in its replies.
-    status_lead: Revision,
 }
 
 #[async_trait::async_trait]
@@ -29,7 +27,7 @@ impl Backend for DelayedMember {
     async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
         let is_restored = self.is_restored.load(Ordering::Relaxed);
         let response = self.call(&Request::Read(create_probe_query())).await?;
-        let revision = response.get_revision().unwrap() + self.status_lead;
+        let revision = response.get_revision().unwrap();
         Ok(Some(LogPosition { revision, index: revision - i64::from(is_restored) }))
     }
 }
@@ -37,41 +35,29 @@ impl Backend for DelayedMember {
 struct Cluster {
     client: Catalog,
     injectors: Vec<FaultInjector>,
+    offset: LogOffset,
     is_restored: Arc<AtomicBool>,
 }
 
-/// Returns three members that hold `key`, at the addresses `0`, `1` and `2`.
-async fn start_cluster(advertised_addresses: [&str; 3], status_lead: Revision) -> Cluster {
+/// Returns three members that hold `key`.
+async fn start_cluster() -> Cluster {
     let server = Catalog::in_memory();
     let offset = server.measure_log_offset(LogPosition { revision: 1, index: 1 }).await.unwrap();
-    for _ in 0..100 {
-        server.put("key", "value").await.unwrap();
-    }
+    server.put("key", "value").await.unwrap();
     let (members, injectors) = create_client(&server, 0, FaultConfig::default());
     let is_restored = Arc::new(AtomicBool::new(false));
     let endpoints = (0..3).map(|index| {
         let (inner, is_restored) = (get_backend(&members, index), is_restored.clone());
-        Endpoint::new(
-            &index.to_string(),
-            Arc::new(DelayedMember { inner, is_restored, status_lead }),
-        )
+        Endpoint::new("test", Arc::new(DelayedMember { inner, is_restored }))
     });
     let client = connect_voters(endpoints.collect(), 0);
-    let members = std::iter::zip(1.., advertised_addresses).map(|(id, address)| Member {
-        id,
-        addresses: vec![address.into()],
-        is_voter: true,
-    });
-    let list = MemberList { cluster_id: 1, members: members.collect() };
-    client.shared.pool.directory.install_list(list);
-    client.require_log_offset(offset);
-    Cluster { client, injectors, is_restored }
+    Cluster { client, injectors, is_restored, offset }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_read_takes_one_round_trip_and_a_silent_member_gets_few_calls() {
     for silent_index in 0..3 {
-        let Cluster { client, injectors, .. } = start_cluster(["0", "1", "2"], 0).await;
+        let Cluster { client, injectors, .. } = start_cluster().await;
         injectors[silent_index].set_partitioned(true);
         let start_time = Instant::now();
         for _ in 0..100 {
@@ -79,7 +65,7 @@ async fn a_read_takes_one_round_trip_and_a_silent_member_gets_few_calls() {
             assert!(matches!(&entries[..], [None, Some(entry)] if entry.value == "value"));
         }
         assert_eq!(start_time.elapsed(), 100 * ROUND_TRIP);
-        let max_call_count = 2 * concurrent_read::MAX_UNANSWERED_READ_COUNT;
+        let max_call_count = concurrent_read::MAX_UNANSWERED_READ_COUNT;
         assert!(injectors[silent_index].count_calls() <= max_call_count);
         assert_ne!(client.shared.pool.get_set().get_preferred_index(), silent_index);
     }
@@ -126,23 +112,14 @@ async fn a_damaged_revision_of_one_member_is_not_taken_for_the_catalogs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_behind_proxies_is_refused() {
-    let Cluster { client, is_restored, .. } = start_cluster(["0", "1", "2"], 0).await;
+async fn a_restore_behind_proxies_during_a_read_is_refused() {
+    let Cluster { client, is_restored, offset, .. } = start_cluster().await;
+    client.require_log_offset(offset);
     client.get_many(&["key"]).await.unwrap();
-    is_restored.store(true, Ordering::Relaxed);
-    client.get_many(&["key"]).await.unwrap_err();
+    let restore = async {
+        sleep(ROUND_TRIP / 2).await;
+        is_restored.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(client.get_many(&["key"]), restore).0.unwrap_err();
     assert!(client.shared.mismatch.initialized());
-
-    // The original cluster answers the status calls that are sent with the reads.
-    for (addresses, status_lead) in
-        [(["a", "b", "c"], 0), (["0", "0", "0"], 0), (["0", "1", "2"], 1), (["0", "1", "2"], -50)]
-    {
-        let Cluster { client, is_restored, .. } = start_cluster(addresses, status_lead).await;
-        let restore = async {
-            sleep(ROUND_TRIP / 2).await;
-            is_restored.store(true, Ordering::Relaxed);
-        };
-        let (outcome, ()) = tokio::join!(client.get_many(&["key"]), restore);
-        assert!(outcome.is_err(), "{addresses:?}, {status_lead}");
-    }
 }
