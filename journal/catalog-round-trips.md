@@ -16,7 +16,7 @@ raise a count, and the test takes the lowest of up to 20. Release 0.2.0 has 4 fo
 
 ## Decisions
 
-The alternatives were reasoned about, not built.
+The counts are those under `pinrank host`. The alternatives in this table were reasoned about, not built.
 
 | Change | Saves | Rejected |
 | --- | --- | --- |
@@ -36,34 +36,35 @@ Details that mattered:
 - A write with the caller's own request ID still looks up the table. A dropped table may have a record of that ID, and would acknowledge a takedown that its successor never got.
   So it takes 4 round trips, as does a client's first, and one of a client that sends no `table_id`.
 
-## What one round trip gives up
+## The option that lost: etcd's status beside the read
 
 Behind a gRPC proxy, only etcd's status [shows a restore](bugs/proxy-hides-restore.md), and only a status after the reply proves that the reply preceded it.
-We found nothing in a read's reply that a restore must change: the cluster ID, the member ID and the term can all recur. So one round trip cannot be strict there.
+We found nothing in a read's reply that a restore must change: the cluster ID, the member ID and the term can all recur.
 
-The status is sent beside the read only at an address that the replying member alone advertises, and it counts only if the read's revision is 0 to 16 above its own.
-Otherwise it is read again afterwards. A stale read then needs a proxy for each of two members, a restore that completes during one call, and a restored revision
-in that range. The next call detects it. Requiring equal revisions would prove no more, and would add a round trip whenever a write lands between the two calls.
-Under `pinrank host` there is no proxy and no status call.
+The first version sent the status beside the read at an address that only the replying member advertises, and accepted it if the read's revision was 0 to 16 above
+its own. A stale read then needed a proxy for each of two members, a restore that completes during one call, and a restored revision in that range. That is unlikely,
+but it weakens a promise, so the commit "Read etcd's status after a concurrent read, not beside it" removed it. A node that `pinrank host` starts has no proxy and
+makes no status call. On an operator's own etcd, each read of a request takes one more round trip.
 
 ## Measurements
 
-One node and three etcd 3.5.30 members on 4 cores of a busy machine, with a delay on the links between them. Three alternating runs of 0.2.0 (a release build) and
-of all changes together (a debug build). The savings above are counted from the calls; the changes were not timed one by one. Nothing ran on separate machines.
+One node and three etcd 3.5.30 members on 4 cores of a busy machine, with a delay on the links between them. "Host" is a node with the option that `pinrank host` passes.
+Release 0.2.0 (a release build, on its own etcd) alternated with the rejected option, and then the two final configurations with each other, all three as debug builds.
+The savings above are counted from the calls; the changes were not timed one by one. Nothing ran on separate machines.
 
-| In round trips | 0.2.0 | After |
-| --- | --- | --- |
-| 40 ms: a search alone, p50 | 4.3; 4.3; 4.3 | 1.1; 1.1; 1.1 |
-| 40 ms: 200 searches and 5 takedowns a second, searches' p99 | 8.9; 8.9; 9.0 | 1.5; 1.4; 1.4 |
-| 40 ms: a takedown alone, p50 | 8.6; 8.7; 8.6 | 3.3; 3.3; 3.3 |
-| 10 ms: 600 searches a second, p99 | 11.1; 11.3; 10.5 | 4.3; 2.7; 3.1 |
-| 10 ms: 100 a second while a follower is stopped, the worse p99 of the two followers | 19.6; 17.7; 16.6 | 2.4; 2.3; 2.1 |
+| In round trips | 0.2.0 | Host | Own etcd | Own etcd, status beside the read |
+| --- | --- | --- | --- | --- |
+| 40 ms: a search alone, p50 | 4.3; 4.3; 4.3 | 1.1; 1.2; 1.1 | 2.2; 2.2; 2.1 | 1.1; 1.1; 1.1 |
+| 40 ms: 200 searches and 5 takedowns a second, searches' p99 | 8.9; 8.9; 9.0 | 1.4; 1.4; 1.3 | 2.8; 2.7; 2.6 | 1.5; 1.4; 1.4 |
+| 40 ms: a takedown alone, p50 | 8.6; 8.7; 8.6 | 3.3; 3.3; 3.2 | 4.4; 4.4; 4.3 | 3.3; 3.3; 3.3 |
+| 10 ms: 600 searches a second, p99 | 11.1; 11.3; 10.5 | 3.5; 2.9; 2.1 | 4.8; 3.9; 3.7 | 4.3; 2.7; 3.1 |
+| 10 ms: 100 a second while a follower is stopped, the worse p99 of the two followers | 19.6; 17.7; 16.6 | 2.4; 2.0; 1.4 | 3.5; 3.4; 3.1 | 2.4; 2.3; 2.1 |
 
-| etcd's reads and status calls a second, at 10 ms | 0.2.0 | After |
-| --- | --- | --- |
-| 50 searches a second | 260 to 277 | 330 to 338 |
-| 200 | 273 to 288 | 1,020 to 1,045 |
-| 600 | 244 to 273 | 980 to 1,010 |
+| etcd's reads and status calls a second, at 10 ms | 0.2.0 | Host | Own etcd |
+| --- | --- | --- | --- |
+| 50 searches a second | 260 to 277 | 169 to 170 | 331 to 333 |
+| 200 | 273 to 288 | 523 to 534 | 1,012 to 1,038 |
+| 600 | 244 to 273 | 502 to 512 | 968 to 1,013 |
 
-**The cost:** etcd's load still has a limit, but for one token and one table it is 3.7 times as high. Half of the new calls are status calls, which `pinrank host` omits.
-A longer `MIN_START_INTERVAL` would trade that load for latency.
+**The cost:** etcd's load still has a limit, but on an operator's own etcd, with one token and one table, that is 3.7 times as high. A longer `MIN_START_INTERVAL`
+would trade that load for latency.

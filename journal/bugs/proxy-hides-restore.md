@@ -13,7 +13,7 @@
 **Cost:** On an etcd that `pinrank host` does not run, one status call for each read and write. With several endpoints it runs beside
 the second member's confirmation; with one it is another round trip. Median search times in ms on loopback, without and with the call,
 in three pairs of runs on a busy machine: 6.6 to 8.9 and 7.2 to 9.6 with one endpoint, 7.8 to 10.7 and 8.5 to 10.4 with three.
-The reads of requests later [sent the call beside the read](../catalog-round-trips.md), where that is possible.
+Sending the call beside the read [was built and rejected](../catalog-round-trips.md).
 
 **Wrong guesses:** A comparison only after a member TTL without replies missed a restore within a shorter pause. The Raft term in each
 reply cannot replace the call, because a restored cluster can have the original's term. Nor can a node recognize every proxy, because
