@@ -28,6 +28,8 @@ use pinrank_table::{
     LocalRowSource, Preloader, Readiness, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter,
     Tables, WriterContext,
 };
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use roaring::RoaringBitmap;
 use serde_json::json;
 use tokio::sync::Notify;
@@ -413,7 +415,7 @@ async fn run_until_notified<F: Future>(write: F, event: &Notify) -> Pin<Box<F>> 
 pub struct InstrumentedSource {
     inner: LocalRowSource,
     pub delay_ms: AtomicU64,
-    /// One call in this many fails with an error that is not retryable. With 0, none does.
+    /// On average, one call in this many fails with an error that is not retryable. With 0, none does.
     pub failure_interval: AtomicU64,
     pub failure_code: parking_lot::Mutex<ErrorCode>,
     pub call_count: AtomicU64,
@@ -444,7 +446,9 @@ impl InstrumentedSource {
             sleep(Duration::from_millis(delay_ms)).await;
         }
         let call_count = self.call_count.fetch_add(1, Ordering::Relaxed) + 1;
-        if call_count.is_multiple_of(self.failure_interval.load(Ordering::Relaxed)) {
+        // With a fixed period, a lone write that needs that many calls would never succeed.
+        let draw = StdRng::seed_from_u64(call_count).random_range(1..=u64::MAX);
+        if draw.is_multiple_of(self.failure_interval.load(Ordering::Relaxed)) {
             return Err(Error {
                 code: *self.failure_code.lock(),
                 message: "an injected read failure".into(),
