@@ -363,7 +363,9 @@ async fn a_lost_coordinator_stops_only_a_start_without_any_running_node() {
 
         // An empty directory at its address replaces the coordinator.
         fs::remove_dir_all(cluster.get_path(2)).unwrap();
-        assert_eq!(restart_nodes(&cluster, 0..3).await, [Ok(()), Ok(()), Ok(())]);
+        for _ in 0..2 {
+            assert_eq!(restart_nodes(&cluster, 0..3).await, [Ok(()), Ok(()), Ok(())]);
+        }
     }
 }
 
