@@ -41,7 +41,9 @@ A guess can be confirmed for up to 105 minutes after a write, which is close to 
 of a photo that was stored long before, the key is gone already. Under the value key, such a hash stayed usable until the erasure.
 
 Every coordinator keeps the current key loaded. A write that may be a takedown waits at most 100 ms for it, because a takedown must not depend on
-a worker, and its record is otherwise incomparable.
+a worker. Its record was at first left incomparable then. I guessed again that this would be rare, and again a fault test failed: on a loaded machine, a restarted
+coordinator's first update missed the 100 ms, and its retry got `COMMIT_UNKNOWN`. Such a record is now keyed with the secret, as in 0.2.0, so its repeat is acknowledged
+and its hash does not expire. Untried: generating the key in memory, and storing its file in the background, which would give both.
 
 A record from before 0.2.0 is never compared. The earlier journal entry had rejected that because a true repeat would be refused, but
 `COMMIT_UNKNOWN` refuses nothing: it names the version, and says that a repeat is committed.

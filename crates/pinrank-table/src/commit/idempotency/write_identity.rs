@@ -33,7 +33,7 @@ pub(in crate::commit) enum WriteIdentity {
     /// The fingerprint of a write without values, or one that a random request ID salts.
     Plain(u64),
     /// Release 0.2.0 stored every write like this, with the second field. Without that field it is a
-    /// write of values, which has a digest unless no key was available.
+    /// write of values, which has a digest.
     Signed(Option<KeyDigest>, KeyedFingerprint),
 }
 
@@ -41,9 +41,10 @@ pub(in crate::commit) enum WriteIdentity {
 pub(in crate::commit) enum IdentityScheme {
     Unique,
     Plain,
-    /// With the cluster's secret, as nodes of release 0.2.0 need it.
+    /// With the cluster's secret, as nodes of release 0.2.0 need it. It also recognizes the repeat
+    /// of a write for which no key could be loaded in time.
     Secret,
-    Key(Option<ValueKey>),
+    Key(ValueKey),
 }
 
 impl IdentityScheme {
@@ -65,7 +66,7 @@ impl IdentityScheme {
             return Self::Secret;
         }
         if let Some(key) = writer.fingerprint_keys.find_current_key(tables) {
-            return Self::Key(Some(key));
+            return Self::Key(key);
         }
         // The load continues after the timeout.
         let writer = writer.clone();
@@ -73,7 +74,8 @@ impl IdentityScheme {
             writer.fingerprint_keys.load_current_key(&writer.context.tables).await
         });
         let limit = if may_be_takedown { TAKEDOWN_KEY_TIMEOUT } else { KEY_TIMEOUT };
-        Self::Key(timeout(limit, load).await.ok().and_then(|outcome| outcome.ok()?.ok()))
+        let key = timeout(limit, load).await.ok().and_then(|outcome| outcome.ok()?.ok());
+        key.map_or(Self::Secret, Self::Key)
     }
 
     pub fn create_identity(&self, writer: &TableWriter, fingerprint: Fingerprint) -> WriteIdentity {
@@ -87,9 +89,9 @@ impl IdentityScheme {
             Self::Key(prepared_key) => {
                 // The prepared key of a long write may be deleted too soon.
                 let current_key = writer.fingerprint_keys.find_current_key(&writer.context.tables);
-                let key = current_key.as_ref().or(prepared_key.as_ref());
-                let digest = key.map(|key| KeyDigest::new(key, fingerprint));
-                WriteIdentity::Signed(digest, KeyedFingerprint::default())
+                let digest =
+                    KeyDigest::new(current_key.as_ref().unwrap_or(prepared_key), fingerprint);
+                WriteIdentity::Signed(Some(digest), KeyedFingerprint::default())
             }
         }
     }
