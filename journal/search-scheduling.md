@@ -269,3 +269,23 @@ The prototype's spikes of 100 to 150 ms could not be told from the machine's noi
 The last row was a loss, so it was repeated with the processes taking turns of 50 ms on the same cores, at a load average of 50 to 110. The median ratio was 1.05 and 1.07
 (quartiles 0.9 and 1.3), and 1.01 and 1.06 with seeds from 8 segments. **So the goal that a single search gets no slower is missed on clustered rows**, probably by the weaker seed.
 An idle node could seed from all segments in advance, as the passes did. That was not built.
+
+### On a quiet machine
+
+`python -m benchmarks.target_slice target/release --short-slices --seed 11 -- --duration 30 --events capacity` ran on 32 idle cores of an AMD EPYC
+with AVX2 only, in three alternating pairs. The old build was 0.2.0 with that script. The new one also had early versions of the [advanced rankings](advanced-rankings.md),
+the [shorter pins](catalog-round-trips.md) and the refits, and a tile bound that was later reverted, so no gain can be assigned to one change.
+
+| Figure, with 2,640 searches a second offered | Passes | Continuous |
+| --- | --- | --- |
+| Searches answered a second | 1,811, 1,797, 1,870 | 1,801, 1,965, 1,976 |
+| Their p50, ms | 180, 182, 178 | 197, 176, 180 |
+| Batches, MB/s | 43, 42, 42 | 70, 70, 70 |
+| Takedown p99, ms | 36, 44, 40 | 43, 46, 55 |
+| Segments at the start and after 40 s | 120 to 70, 61, 58 | 129 to 133, 123 to 127, 123 to 127 |
+
+No answer was wrong. Two nodes of 8 AVX2 cores are overloaded by this load in both builds, so it shows capacity and no latency. The batches now keep
+their pace, and the editors gain nothing beyond the noise. That is far from the prototype's 1.9 times; we had expected most of it.
+
+**The last row is a regression.** The old nodes merged about 14 segments in 10 s while saturated, and the new ones none, so they also scanned twice as many segments
+at the end. The cause is not known. A saturated node has one background permit. Either the new refits hold it, or the barrier between passes had left that thread idle cores.
