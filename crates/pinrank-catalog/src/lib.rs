@@ -19,7 +19,7 @@ mod model;
 pub use client::{Catalog, FormatLevel, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
     CallerVerifier, ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership,
-    Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles,
+    Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles, Zone,
     confirm_stopped_directory, open_data_directory, run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;

@@ -188,6 +188,7 @@ impl Storage {
             http_url: String::new(),
             roles: Roles { coordinator: true, ..Roles::default() },
             search_group: None,
+            zone: None,
         };
         let location = StoreLocation::Directory("memory".into());
         let context = Context {

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
-use super::{Mirror, MirrorState, NodeInfo};
-use crate::{Catalog, CatalogLeaseId, Revision};
+use super::{Mirror, MirrorState, NodeInfo, Zone};
+use crate::{Catalog, CatalogLeaseId, Revision, Trailer};
 
 pub(super) const MEMBER_PREFIX: &str = "cluster/members/";
 /// A catalog that was paused ends every lease at once. So a node whose own lease has ended starts no
@@ -22,12 +22,35 @@ const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The value of a member's key.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "EncodedMember", into = "EncodedMember")]
 pub(super) struct MemberRecord {
     pub(super) node: NodeInfo,
     /// Distinguishes the registrations of one node.
     pub(super) lease: CatalogLeaseId,
     /// Removes the node from every view without a grace period.
     pub(super) has_left: bool,
+}
+
+/// The attributes share the member's key, so that no view has a node without its zone.
+#[derive(Serialize, Deserialize)]
+struct EncodedMember(NodeInfo, CatalogLeaseId, bool, Trailer<MemberAttributes>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct MemberAttributes {
+    zone: Option<Zone>,
+}
+
+impl From<MemberRecord> for EncodedMember {
+    fn from(MemberRecord { mut node, lease, has_left }: MemberRecord) -> Self {
+        let attributes = MemberAttributes { zone: node.zone.take() };
+        Self(node, lease, has_left, Trailer(attributes))
+    }
+}
+
+impl From<EncodedMember> for MemberRecord {
+    fn from(EncodedMember(node, lease, has_left, Trailer(attributes)): EncodedMember) -> Self {
+        Self { node: NodeInfo { zone: attributes.zone, ..node }, lease, has_left }
+    }
 }
 
 pub(super) struct MemberView {

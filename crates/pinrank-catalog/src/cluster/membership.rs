@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
-use super::{MirrorState, SharedTask, spawn_shared_task};
+use super::{MirrorState, SharedTask, Zone, spawn_shared_task};
 use crate::{
     Catalog, CatalogConfig, Compare, FormatLevel, KeyRange, Operation, RangeQuery, Transaction,
     encode_record, encode_value,
@@ -70,6 +70,9 @@ pub struct NodeInfo {
     pub roles: Roles,
     /// The search group that the node was configured to join.
     pub search_group: Option<u32>,
+    /// The node's zone. Only the membership has it: the layout of this type is that of release 0.2.0.
+    #[serde(skip)]
+    pub zone: Option<Zone>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod member_view;
 mod membership;
 mod mirror;
 mod timer;
+mod zone;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};
 pub use timer::{ExpiryTimer, run_timer_expiry};
 use tokio_util::task::AbortOnDropHandle;
+pub use zone::Zone;
 
 /// A task that is aborted when its last handle is dropped.
 type SharedTask = Arc<AbortOnDropHandle<()>>;

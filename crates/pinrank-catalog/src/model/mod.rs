@@ -12,7 +12,7 @@ pub use transaction::{
     Operation, Transaction, TransactionResult,
 };
 pub use value::{
-    decode_record, decode_value, decode_versioned_value, encode_record, encode_value,
+    Trailer, decode_record, decode_value, decode_versioned_value, encode_record, encode_value,
     encode_versioned_value, is_record,
 };
 pub use watch::{Event, WatchStream, WatchUpdate};

@@ -6,8 +6,8 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use pinrank_core::{Error, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const FORMAT_VERSION: u8 = 1;
 /// Differs from the version of every postcard layout, so that a key can change to a record.
@@ -60,6 +60,27 @@ pub fn decode_versioned_value<T: DeserializeOwned>(format_version: u8, bytes: &[
     postcard::from_bytes(strip_version(format_version, bytes)?).map_err(convert_error)
 }
 
+/// A record as the last field of a postcard layout that release 0.2.0 reads without that field.
+///
+/// Postcard ignores trailing bytes, so that release still decodes the value. The record of a value
+/// that it wrote or rewrote is `T::default()`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Trailer<T>(pub T);
+
+impl<T: Serialize> Serialize for Trailer<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&encode_record(&self.0))
+    }
+}
+
+impl<'de, T: DeserializeOwned + Default> Deserialize<'de> for Trailer<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // Only the end of the input fails here: a value's checksum has excluded damage.
+        let Ok(bytes) = <&[u8]>::deserialize(deserializer) else { return Ok(Self::default()) };
+        decode_record(bytes).map(Self).map_err(D::Error::custom)
+    }
+}
+
 fn convert_error(error: impl Display) -> Error {
     Error::data_corrupted(format!("cannot decode value: {error}"))
 }
@@ -95,6 +116,14 @@ mod tests {
         assert_eq!(decode_record(&old_bytes), Ok(NewRecord { zone: None, count: 7 }));
         assert!(is_record(&old_bytes) && !is_record(&encode_value(&7u32)));
         assert!(decode_record::<OldRecord>(&encode_value(&7u32)).is_err());
+    }
+
+    #[test]
+    fn trailer_is_optional_for_readers_and_writers() {
+        let extended_bytes = encode_value(&(7u64, Trailer(Some(8u32))));
+        assert_eq!(decode_value(&extended_bytes), Ok((7u64, Trailer(Some(8u32)))));
+        assert_eq!(decode_value(&extended_bytes), Ok(7u64));
+        assert_eq!(decode_value(&encode_value(&7u64)), Ok((7u64, Trailer(None::<u32>))));
     }
 
     #[test]

@@ -54,7 +54,14 @@ pub fn create_credential() -> Credential {
 pub fn create_node(index: u16, roles: Roles) -> NodeInfo {
     let id = pinrank_core::NodeId(u128::from(index).to_be_bytes());
     let address = format!("127.0.0.1:{index}");
-    NodeInfo { id, http_url: format!("http://{address}"), address, roles, search_group: None }
+    NodeInfo {
+        id,
+        http_url: format!("http://{address}"),
+        address,
+        roles,
+        search_group: None,
+        zone: None,
+    }
 }
 
 pub async fn start_embedded(path: &Path, port: u16) -> Result<EmbeddedServer> {

@@ -106,7 +106,7 @@ async fn member_expires_rejoins_restarts_and_leaves() {
     sleep_seconds(5).await;
     assert_eq!((observer.get_nodes().len(), member.get_nodes().len()), (2, 2));
 
-    let moved = NodeInfo { address: "127.0.0.1:3".into(), ..node };
+    let moved = NodeInfo { address: "127.0.0.1:3".into(), zone: "a".parse().ok(), ..node };
     let restarted = Membership::join(catalog, moved.clone()).await.unwrap();
     member.leave().await.unwrap();
     sleep_seconds(10).await;

@@ -108,8 +108,14 @@ pub async fn join_node(
     search_group: Option<u32>,
 ) -> Membership {
     let roles = Roles { search: !address.is_empty(), ..Roles::ALL };
-    let node =
-        NodeInfo { id, address: address.into(), http_url: String::new(), roles, search_group };
+    let node = NodeInfo {
+        id,
+        address: address.into(),
+        http_url: String::new(),
+        roles,
+        search_group,
+        zone: None,
+    };
     Membership::join(catalog.clone(), node).await.unwrap()
 }
 

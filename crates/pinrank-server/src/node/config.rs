@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pinrank_catalog::{CatalogConfig, Roles};
+use pinrank_catalog::{CatalogConfig, Roles, Zone};
 use pinrank_core::api::Retention;
 use pinrank_core::{Error, Result, TokenId};
 use pinrank_index::Kernel;
@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub roles: Roles,
     /// The search group to join. By default, groups form automatically.
     pub search_group: Option<u32>,
+    /// The nodes that can fail together with this one share its zone.
+    pub zone: Option<Zone>,
     /// The secret that all nodes share.
     pub secret: Secret,
     /// If this is the fingerprint of `secret`, it replaces the cluster's secret.

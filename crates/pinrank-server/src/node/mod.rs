@@ -81,6 +81,7 @@ impl Node {
             http_url: format!("{}://{http_address}", if tls.is_some() { "https" } else { "http" }),
             roles: config.roles,
             search_group: config.search_group,
+            zone: config.zone.clone(),
         };
         let context = Arc::new(join_cluster(config, &catalog, &identity, info, storage).await?);
         let NodeContext { authenticator, membership, tables, .. } = &*context;

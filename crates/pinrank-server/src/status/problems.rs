@@ -217,6 +217,7 @@ mod tests {
             http_url,
             roles: Roles::ALL,
             search_group: None,
+            zone: None,
         };
         let storage = StorageStatus {
             store: "none".into(),

@@ -247,6 +247,7 @@ async fn start_directory_storage(directory: &Path, catalog: &Catalog) -> Storage
         http_url: String::new(),
         roles: Roles::ALL,
         search_group: None,
+        zone: None,
     };
     let store = StoreLocation::Directory(directory.join("store"));
     let config = StorageConfig::new(directory.join("node"), store);

@@ -271,6 +271,7 @@ impl Cluster {
             http_url: String::new(),
             roles: Roles { coordinator: true, ..Roles::default() },
             search_group: None,
+            zone: None,
         };
         let mut coordinator = Node {
             info,

@@ -316,6 +316,7 @@ mod tests {
             http_url: String::new(),
             roles: Roles { coordinator: index > 0, search: false, fetch: index > 3 },
             search_group: None,
+            zone: None,
         }));
         let select_index = |seed| rank_coordinators(&nodes, TableId([seed; 16]))[0].id.0[0];
         assert_eq!(BTreeSet::from_iter((0..100).map(select_index)), BTreeSet::from([1, 2, 3]));

@@ -197,6 +197,7 @@ async fn measure_takedowns_by_segment_count() {
             http_url: String::new(),
             roles: Roles::default(),
             search_group: None,
+            zone: None,
         };
         node.writer = TableWriter::new(WriterContext {
             max_row_item_count: usize::MAX,

@@ -85,6 +85,7 @@ impl Cluster {
             http_url: String::new(),
             roles,
             search_group: None,
+            zone: None,
         };
         let tables = Tables::new(catalog, self.storage.clone(), self.tables.clock().clone());
         let source = Arc::new(InstrumentedSource {

@@ -88,6 +88,7 @@ impl LocalCluster {
         let (flight_scheme, http_scheme) =
             if tls.is_some() { ("grpc+tls", "https") } else { ("grpc", "http") };
         let (mut nodes, mut processes) = (Vec::new(), Vec::new());
+        let mut zones = options.zones.iter().cycle();
         for (index, [address, http_address]) in node_addresses.iter().enumerate() {
             let data_dir = directory.join(format!("node-{index}"));
             let own_arguments = [
@@ -95,7 +96,8 @@ impl LocalCluster {
                 format!("--listen={address}"),
                 format!("--http-listen={http_address}"),
             ];
-            let command = [&shared_command[..], &own_arguments].concat();
+            let mut command = [&shared_command[..], &own_arguments].concat();
+            command.extend(zones.next().map(|zone| format!("--zone={zone}")));
             let process = NodeProcess::spawn(&command, data_dir.with_extension("log"))?;
             let pid = process.child.id().context("the node exited")?;
             let (flight, http) =

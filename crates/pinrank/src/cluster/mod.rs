@@ -43,6 +43,9 @@ pub struct ClusterOptions {
     /// Where files are durable: s3://BUCKET/PREFIX, a directory, or `none` [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<pinrank_storage::StoreLocation>,
+    /// The zones that the nodes get in turn, such as a,b,c
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    zones: Vec<pinrank_catalog::Zone>,
     #[command(flatten)]
     node_options: ForwardedOptions,
     #[command(flatten)]

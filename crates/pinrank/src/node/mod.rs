@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use pinrank_catalog::{CatalogConfig, Roles};
+use pinrank_catalog::{CatalogConfig, Roles, Zone};
 use pinrank_rpc::Secret;
 use pinrank_rpc::trace::set_slow_request_threshold;
 use pinrank_server::{Node, NodeConfig};
@@ -58,6 +58,9 @@ pub struct NodeCommand {
     /// The search group to join [default: groups form automatically]
     #[arg(long, value_name = "N")]
     search_group: Option<u32>,
+    /// The availability zone, rack or room whose nodes can fail together with this one
+    #[arg(long, value_name = "NAME")]
+    zone: Option<Zone>,
     /// Set by `pinrank host` if this node's exit also stops an etcd member
     #[arg(long, hide = true)]
     exit_stops_etcd: bool,
@@ -116,6 +119,7 @@ impl NodeCommand {
             advertised_host: self.advertise,
             roles,
             search_group: self.search_group,
+            zone: self.zone,
             secret: read_secret(&self.secret_file)?,
             replacement_fingerprint: self.recovery.replace_secret,
             accepted_rollback_id: self.recovery.accept_rollback,

@@ -139,6 +139,7 @@ impl Cluster {
             http_url: String::new(),
             roles: Roles::ALL,
             search_group: None,
+            zone: None,
         };
         let _membership = Membership::join(catalog.clone(), node.clone()).await?;
         if self.registers_nodes {
