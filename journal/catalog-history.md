@@ -113,7 +113,7 @@ Two independent models read and tested the first version.
 | Finding | Outcome |
 | --- | --- |
 | Any node at a coordinator's address counted as that coordinator. After two machines had swapped addresses, the stale one confirmed for the informed one, and served a row that was taken down | Fixed: only an empty directory replaces by address. That broke a power loss just after such a replacement, when both IDs were still listed; a fault test caught it. A node is now not awaited if one with a later first registration has its address |
-| That rule is too wide, by a third model's reading: an old directory that moves to a stopped coordinator's address before the copy also replaces it. `status` removes such a coordinator too | Open. Untried: let only a node with an empty directory delete the records at its address, and drop both inferences |
+| That rule is too wide, by a third model's reading: an old directory that moves to a stopped coordinator's address before the copy also replaces it. `status` removes such a coordinator too | Fixed by dropping both inferences: a node with an empty directory deletes the records at its address in the transaction that registers it, and nothing else does. Deleting them at its admission was rejected, because a second process that is started by mistake at a running node's address is admitted, and fails only when it binds |
 | A node that was waiting joined a history that another node had accepted meanwhile, without its own `--accept-rollback` | Fixed: the transaction that registers the node checks it again |
 | Each poll wrote to etcd's log; lost coordinators were awaited again at each start; `cluster up` with fewer nodes needed the override | Fixed |
 | The files are copied just before a takedown, its coordinator dies, the copy is put back, and the workers keep running. A coordinator that was down then starts at once, and served the row in 4 of 4 runs | Open. The workers' evidence trails by 10 s and the store's by 1 s |

@@ -89,7 +89,7 @@ impl Node {
         if let Some(history_id) = identity.get_history_id() {
             storage.record_rollback(history_id).await?;
         }
-        status::register_node(&catalog, membership.local_node()).await?;
+        identity.register_node(membership.local_node()).await?;
         if let Some(store) = join_options.store.filter(|_| config.roles.coordinator) {
             identity.attach_store(store).await;
         }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::node::NodeMonitor;
 use self::node::{GetNodeStatus, NodeStatus};
 use self::problems::{Problem, State, find_problems};
-pub(crate) use self::registry::{declare_node_destroyed, drain_node, register_node, remove_node};
+pub(crate) use self::registry::{declare_node_destroyed, drain_node, remove_node};
 use crate::context::NodeContext;
 
 pub(crate) const NODE_STATUS_METHOD: &str = <GetNodeStatus as pinrank_rpc::Request>::METHOD;

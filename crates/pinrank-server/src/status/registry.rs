@@ -2,18 +2,10 @@
 
 use std::collections::HashSet;
 
-use pinrank_catalog::{
-    Catalog, Compare, NODE_PREFIX, NodeInfo, Operation, Transaction, encode_value,
-};
+use pinrank_catalog::{Compare, KeyValue, NODE_PREFIX, NodeInfo, Operation, Transaction};
 use pinrank_core::{Error, ErrorCode, NodeId, Result};
 
 use crate::context::NodeContext;
-
-/// Call it after `node` has become a member, so that it never appears to be down.
-pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<()> {
-    let put = Operation::put(format!("{NODE_PREFIX}{}", node.id), encode_value(node));
-    catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
-}
 
 /// Drains a node. Too few remaining workers refuse the drain of a running one, so the view must be current.
 pub(crate) async fn drain_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
@@ -46,27 +38,13 @@ pub(crate) async fn remove_node(context: &NodeContext, node_id: NodeId) -> Resul
         .map(drop)
 }
 
-/// Returns the members and the nodes that are down. A node whose address now belongs to a member
-/// was replaced by it, and is removed.
+/// Returns the members and the nodes that are down.
 pub(super) async fn list_nodes(context: &NodeContext) -> Result<(Vec<NodeInfo>, Vec<NodeInfo>)> {
-    let catalog = context.tables.catalog();
-    let entries = catalog.list(NODE_PREFIX).await?.entries;
+    let entries = context.tables.catalog().list(NODE_PREFIX).await?.entries;
     let members = context.membership.refresh().await?.to_vec();
-    let (ids, addresses): (HashSet<_>, HashSet<_>) =
-        members.iter().map(|node| (node.id, &node.address)).collect();
-    let mut down_nodes = Vec::new();
-    for entry in entries {
-        match entry.decode::<NodeInfo>()? {
-            node if ids.contains(&node.id) => {}
-            node if addresses.contains(&node.address) => {
-                let compare = Compare::mod_revision(&entry.key, entry.mod_revision);
-                // The status must not depend on a write. The next call tries again.
-                let _ = catalog
-                    .transact(Transaction::new([compare], [Operation::delete(entry.key)]))
-                    .await;
-            }
-            node => down_nodes.push(node),
-        }
-    }
+    let member_ids: HashSet<_> = members.iter().map(|node| node.id).collect();
+    let mut down_nodes: Vec<NodeInfo> =
+        entries.iter().map(KeyValue::decode).collect::<Result<_>>()?;
+    down_nodes.retain(|node| !member_ids.contains(&node.id));
     Ok((members, down_nodes))
 }

@@ -3,8 +3,7 @@
 //! A catalog that is restored from a copy of its files shows no sign of that. Only the coordinator that
 //! acknowledged a later write is certain to have evidence of it. See journal/catalog-history.md.
 
-use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -128,16 +127,9 @@ impl Admission<'_> {
         let witnesses = catalog.read_range(query).await?;
         let keys = HashSet::<_>::from_iter(witnesses.entries.into_iter().map(|entry| entry.key));
         let (mut nodes, mut hasher) = (Vec::new(), blake3::Hasher::new());
-        let mut entries = catalog.list(NODE_PREFIX).await?.entries;
-        entries.sort_by_key(|entry| Reverse(entry.create_revision));
-        let mut newest_creations = HashMap::new();
-        for entry in entries {
+        for entry in catalog.list(NODE_PREFIX).await?.entries {
             let node: NodeInfo = entry.decode()?;
-            // A new directory has replaced this one, and the cluster stopped before removing it.
-            let is_replaced = entry.mod_revision
-                < *newest_creations.entry(node.address.clone()).or_insert(entry.create_revision);
-            if node.roles.coordinator && !is_replaced && keys.contains(&format_witness_key(node.id))
-            {
+            if node.roles.coordinator && keys.contains(&format_witness_key(node.id)) {
                 hasher.update(&node.id.0).update(&entry.mod_revision.to_le_bytes());
                 nodes.push(node);
             }

@@ -5,6 +5,7 @@ mod callers;
 mod cold_start;
 mod evidence;
 mod finalization;
+mod registration;
 mod restore;
 #[cfg(test)]
 mod simulation;
@@ -83,6 +84,7 @@ pub struct NodeIdentity {
     pub cluster_id: ClusterId,
     /// The ID that was drawn when the directory was first opened.
     pub node_id: NodeId,
+    was_directory_empty: bool,
     witness: Arc<Witness>,
     _task: SharedTask,
     _lock: Arc<File>,
@@ -240,7 +242,8 @@ async fn open_identity(
     witness.persist_evidence().await;
     let work = witness.catalog.subscribe_to_evidence_work(witness.create_checkpoint_put());
     let _task = spawn_shared_task(witness.clone().run(work));
-    Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
+    let (was_directory_empty, _lock) = (local_evidence.is_none(), Arc::new(lock));
+    Ok(NodeIdentity { cluster_id, node_id, was_directory_empty, witness, _task, _lock })
 }
 
 /// Returns `None` if the node has never been admitted.

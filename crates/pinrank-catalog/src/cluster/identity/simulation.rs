@@ -16,8 +16,8 @@ use super::*;
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 use crate::local::{DurableState, LocalBackend};
 use crate::{
-    KeyRange, KeyValue, Membership, NODE_PREFIX, NodeInfo, RangeResult, Revision, Roles,
-    WatchStream, encode_value,
+    KeyRange, KeyValue, Membership, NodeInfo, RangeResult, Revision, Roles, WatchStream,
+    encode_value,
 };
 
 const NODE_COUNT: usize = 3;
@@ -143,7 +143,7 @@ impl Cluster {
         };
         let _membership = Membership::join(catalog.clone(), node.clone()).await?;
         if self.registers_nodes {
-            catalog.put(&format!("{NODE_PREFIX}{}", node.id), encode_value(&node)).await?;
+            identity.register_node(&node).await?;
         }
         if let Some(store) = options.store {
             identity.attach_store(store).await;
@@ -385,6 +385,29 @@ async fn an_old_directory_at_the_address_of_a_coordinator_does_not_replace_it() 
     cluster.start_node(0).await.expect_err("node 1 served a backup");
     let error = confirm_stopped_directory(cluster.get_path(2), &cluster.connect().0).await;
     assert_eq!(error.unwrap_err().code, ErrorCode::DataCorrupted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_directory_that_took_an_address_before_a_backup_waits_for_its_former_holder() {
+    let cluster = start_coordinators(false, 2).await;
+    cluster.kill_node(0).await;
+    fs::rename(cluster.get_path(0), cluster.get_path(9)).unwrap();
+    // A third node keeps the cluster running while the second moves to the address of the first.
+    cluster.start_node(2).await.unwrap();
+    cluster.kill_node(1).await;
+    fs::rename(cluster.get_path(1), cluster.get_path(0)).unwrap();
+    sleep(2 * OUTAGE).await;
+    cluster.start_node(0).await.unwrap();
+    for index in [0, 2] {
+        cluster.kill_node(index).await;
+    }
+    let backup = cluster.create_backup().await;
+    cluster.restore_backup(&backup, 0).await;
+    for outcome in join_all([0, 2].map(|index| cluster.start_node(index))).await {
+        assert!(outcome.unwrap_err().message.contains("(1 in all, including 0)"));
+    }
+    let outcomes = join_all([0, 2, 9].map(|index| cluster.start_node(index))).await;
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(())]);
 }
 
 #[tokio::test(start_paused = true)]
