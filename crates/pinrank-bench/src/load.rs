@@ -3,7 +3,7 @@
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -12,9 +12,10 @@ use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand, WriteRows};
 use pinrank_client::{Client, ErrorCode};
 use tokio::sync::Semaphore;
 
-use crate::clock::parse_seconds;
+use crate::clock::{get_time, parse_seconds};
 use crate::dataset::{Dataset, DatasetOptions, Row, VECTOR_COLUMN};
 use crate::options::Shard;
+use crate::record::LoadTimes;
 use crate::retry::retry_request;
 
 const DEFAULT_COMMIT_ROWS: u64 = 40_000;
@@ -44,22 +45,25 @@ pub struct LoadSummary {
     row_count: u64,
     /// The size of the vectors and the blobs.
     byte_count: f64,
-    duration: Duration,
-    feed_duration: Option<Duration>,
+    has_feed: bool,
+    pub(crate) times: LoadTimes,
 }
 
 impl std::fmt::Display for LoadSummary {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let LoadTimes { start_time, rows_end_time, end_time } = self.times;
         let (row_count, size, seconds) =
-            (self.row_count, self.byte_count / 1e9, self.duration.as_secs_f64());
+            (self.row_count, self.byte_count / 1e9, (rows_end_time - start_time).as_secs_f64());
         write!(
             formatter,
             "loaded {row_count} rows ({size:.2} GB) in {seconds:.2} s: {:.3} GB/s",
             size / seconds
         )?;
-        self.feed_duration.map_or(Ok(()), |duration| {
-            write!(formatter, "; the rights feed took {:.2} s more", duration.as_secs_f64())
-        })
+        if self.has_feed {
+            let seconds = (end_time - rows_end_time).as_secs_f64();
+            write!(formatter, "; the rights feed took {seconds:.2} s more")?;
+        }
+        Ok(())
     }
 }
 
@@ -71,7 +75,7 @@ pub async fn load_table(
     dataset: &DatasetOptions,
     options: &LoadOptions,
 ) -> Result<LoadSummary> {
-    let (dataset, start_time) = (&Arc::new(Dataset::open(dataset)?), Instant::now());
+    let (dataset, start_time) = (&Arc::new(Dataset::open(dataset)?), get_time());
     retry_request(options.retry_timeout, || create_table(client, dataset))
         .await
         .context("cannot create the table")?;
@@ -90,15 +94,15 @@ pub async fn load_table(
     })
     .await
     .context("the load failed")?;
-    let (duration, mut feed_duration) = (start_time.elapsed(), None);
-    if dataset.feed_share > 0.0 {
+    let (rows_end_time, has_feed) = (get_time(), dataset.feed_share > 0.0);
+    if has_feed {
         write_ranges(options, ranges, |positions| merge_feed_rows(client, dataset, positions))
             .await
             .context("the rights feed failed")?;
-        feed_duration = Some(start_time.elapsed() - duration);
     }
     let byte_count = row_count as f64 * (4 * dataset.dimension + dataset.count_blob_bytes()) as f64;
-    Ok(LoadSummary { row_count, byte_count, duration, feed_duration })
+    let times = LoadTimes { start_time, rows_end_time, end_time: get_time() };
+    Ok(LoadSummary { row_count, byte_count, has_feed, times })
 }
 
 /// Commits each range of load positions through `write`.

@@ -8,12 +8,14 @@ use tokio::process::Command;
 
 use super::Machine;
 use super::hosts::Port;
+use crate::record::LoadTimes;
 use crate::timeline::Role;
 use crate::{LoadOptions, load_table};
 
 impl Machine<'_> {
-    /// Returns when the whole table is loaded. Client machines return their connection.
-    pub(super) async fn load_table(&self) -> Result<Option<Client>> {
+    /// Returns when the whole table is loaded. Client machines return their connection, and loaders
+    /// their times.
+    pub(super) async fn load_table(&self) -> Result<(Option<Client>, Option<LoadTimes>)> {
         let (options, host) = (self.options, self.hosts.get_local_host());
         let loader_roles: &[_] =
             if options.load_on_workers { &[Role::Fetch] } else { &Role::CLIENT_ROLES };
@@ -25,12 +27,15 @@ impl Machine<'_> {
             outcome.context("the cluster is not ready within --start-timeout")?;
         }
         self.barrier.exchange_values("ready", &()).await?;
+        let mut times = None;
         if let Some((client, shard)) = client.as_ref().zip(shard) {
             let load_options = LoadOptions { shard, ..options.load.clone() };
-            println!("{}", load_table(client, &options.dataset, &load_options).await?);
+            let summary = load_table(client, &options.dataset, &load_options).await?;
+            println!("{summary}");
+            times = Some(summary.times);
         }
         self.barrier.exchange_values("load", &()).await?;
-        Ok(client.filter(|_| is_client))
+        Ok((client.filter(|_| is_client), times))
     }
 
     async fn connect(&self) -> Result<Client> {

@@ -19,6 +19,7 @@ use itertools::Itertools;
 use pinrank_client::Client;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::hosts::{Hosts, Port};
@@ -92,13 +93,22 @@ impl<'a> Machine<'a> {
         self.check_all_routes().await?;
         let clock_error = self.synchronize_clock().await?;
         let servers = Servers::start(self.options, self.hosts)?;
-        let client = self.keep_routes_open(self.load_table()).await?;
+        let has_loaded = CancellationToken::new();
+        let load_table = async {
+            let _guard = has_loaded.drop_guard_ref();
+            self.keep_routes_open(self.load_table()).await
+        };
+        let (outcome, loads) =
+            tokio::join!(load_table, record_machine_loads(has_loaded.cancelled()));
+        let (client, load_times) = outcome?;
         let host = self.hosts.get_local_host();
-        let machine = MachineOutput {
+        let mut machine = MachineOutput {
             name: host.get_address(Port::Node),
             roles: host.roles.clone(),
             processor: Processor::detect(),
             clock_error,
+            load_times,
+            loads,
             ..MachineOutput::default()
         };
         let mut results = Results::new(&self.options.output_dir);
@@ -107,6 +117,7 @@ impl<'a> Machine<'a> {
         for stage in self.options.list_stages(limits.into_iter().fold(seconds, u64::min)) {
             let mut outputs =
                 self.run_stage(&stage, &servers, client.clone(), machine.clone()).await?;
+            (machine.load_times, machine.loads) = Default::default();
             outputs.extend(self.measure_raw_tcp(&stage).await?);
             let name = stage.get_name();
             let outputs = self.barrier.gather_values(&format!("{name} results"), &outputs).await?;
@@ -156,6 +167,7 @@ impl<'a> Machine<'a> {
             async { Ok(servers.record_counters(seconds.clone()).await) },
             async { Ok(record_machine_loads(sleep_until(Duration::from_secs(seconds.end))).await) },
         )?;
+        let loads = machine.loads.into_iter().chain(loads).collect();
         let machine = MachineOutput { slowdown, events, loads, counters, ..machine };
         Ok(run.into_iter().chain([Output::Machine(machine)]).collect())
     }

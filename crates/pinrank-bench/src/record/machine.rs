@@ -1,4 +1,4 @@
-//! The load and the metrics of a machine.
+//! The processor, the events and the metrics of a machine.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::MachineLoad;
+use crate::clock::Timestamp;
 use crate::timeline::{Event, Role};
 
 /// The share of its peak scan rate that a core has without AVX-512 VNNI.
@@ -24,6 +26,9 @@ pub struct MachineOutput {
     pub slowdown: f64,
     /// The events that took place on this machine.
     pub events: BTreeMap<u64, Event>,
+    /// `None` if the machine loaded no rows before this run.
+    pub load_times: Option<LoadTimes>,
+    /// Covers the table's load too, if the run followed it.
     pub loads: BTreeMap<u64, MachineLoad>,
     /// The increase of each of the node's counters in each window.
     pub counters: BTreeMap<u64, BTreeMap<String, f64>>,
@@ -35,6 +40,14 @@ impl MachineOutput {
         let increases = self.counters.range(seconds).filter_map(|(_, counters)| counters.get(name));
         increases.fold(0.0, |total, increase| total + increase)
     }
+}
+
+/// When one process loaded its shard of the rows, and then applied its part of the rights feed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadTimes {
+    pub start_time: Timestamp,
+    pub rows_end_time: Timestamp,
+    pub end_time: Timestamp,
 }
 
 /// The CPU of a machine.
@@ -69,71 +82,5 @@ impl Processor {
     /// Returns the cores as the target counts them.
     pub fn count_weighted_cores(&self) -> f64 {
         self.core_count as f64 * if self.has_avx512_vnni { 1.0 } else { WEIGHT_WITHOUT_VNNI }
-    }
-}
-
-/// The CPU time of all cores in clock ticks, and the TCP segments that were sent again.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct MachineLoad {
-    total_ticks: u64,
-    idle_ticks: u64,
-    steal_ticks: u64,
-    pub retransmit_count: u64,
-}
-
-impl MachineLoad {
-    /// Returns the totals since the boot, or `None` on a system without Linux's /proc.
-    pub fn read_totals() -> Option<Self> {
-        let read_file = |path| std::fs::read_to_string(path).ok();
-        Self::parse(&read_file("/proc/stat")?, &read_file("/proc/net/snmp")?)
-    }
-
-    fn parse(cpu_text: &str, network_text: &str) -> Option<Self> {
-        let fields = cpu_text.split_whitespace().skip(1).take(8);
-        let ticks: Vec<u64> = fields.map(|field| field.parse().ok()).collect::<Option<_>>()?;
-        let &[.., idle, io_wait, _, _, steal_ticks] = &ticks[..] else { return None };
-        let mut lines = network_text.lines().filter(|line| line.starts_with("Tcp:"));
-        let mut counters = lines.next()?.split(' ').zip(lines.next()?.split(' '));
-        let retransmit_count = counters.find(|(name, _)| *name == "RetransSegs")?.1.parse().ok()?;
-        let total_ticks = ticks.iter().sum();
-        Some(Self { total_ticks, idle_ticks: idle + io_wait, steal_ticks, retransmit_count })
-    }
-
-    /// Applies `operation` to each pair of fields.
-    pub fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
-        Self {
-            total_ticks: operation(self.total_ticks, other.total_ticks),
-            idle_ticks: operation(self.idle_ticks, other.idle_ticks),
-            steal_ticks: operation(self.steal_ticks, other.steal_ticks),
-            retransmit_count: operation(self.retransmit_count, other.retransmit_count),
-        }
-    }
-
-    pub fn sum_loads<'a>(loads: impl Iterator<Item = (&'a u64, &'a Self)>) -> Self {
-        loads.fold(Self::default(), |total, (_, &load)| total.combine(load, u64::saturating_add))
-    }
-
-    /// Returns the percentage of CPU time that the host gave to other virtual machines.
-    pub fn get_steal_percent(self) -> f64 {
-        100.0 * self.steal_ticks as f64 / self.total_ticks as f64
-    }
-
-    /// Stolen time counts as busy.
-    pub fn get_busy_percent(self) -> f64 {
-        100.0 - 100.0 * self.idle_ticks as f64 / self.total_ticks as f64
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn load_is_read_from_the_kernel_counters() {
-        let network_text = "Ip: Forwarding\nIp: 2\nTcp: OutSegs RetransSegs InErrs\nTcp: 900 7 0\n";
-        let load =
-            MachineLoad::parse("cpu  80 0 10 45 5 0 10 50 3 0\ncpu0 1", network_text).unwrap();
-        assert_eq!((load.get_steal_percent(), load.get_busy_percent()), (25.0, 75.0));
-        assert_eq!(load.retransmit_count, 7);
     }
 }

@@ -4,6 +4,7 @@
 mod distinct;
 mod histogram;
 mod machine;
+mod machine_load;
 mod sampler;
 mod series;
 
@@ -16,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::distinct::DistinctCounter;
 pub use self::histogram::Histogram;
-pub use self::machine::{MachineLoad, MachineOutput, Processor};
+pub use self::machine::{LoadTimes, MachineOutput, Processor};
+pub use self::machine_load::MachineLoad;
 pub use self::sampler::{QuerySample, Sampler};
 pub use self::series::{Second, Series};
 use crate::check::CommitBounds;
@@ -25,7 +27,7 @@ use crate::dataset::DatasetOptions;
 use crate::workload::{Step, StepSet};
 
 /// Starts every output file, and names the version of its format.
-const FILE_HEADER: &[u8] = b"pinrank-bench 3\n";
+const FILE_HEADER: &[u8] = b"pinrank-bench 4\n";
 const FILE_EXTENSION: &str = "bench";
 const MAX_VIOLATION_COUNT: usize = 20;
 
@@ -130,6 +132,10 @@ pub struct JobRecord {
     /// Whether other machines read the rest of each batch.
     pub is_partition: bool,
     pub first_row_latencies: Histogram,
+    /// `None` on the other machines of a job, and if the first batch did not complete.
+    pub first_batch_duration: Option<Duration>,
+    /// The time from the first to the last row of each stream.
+    pub streaming_duration: Duration,
     pub longest_gap: Duration,
     pub hedged_blob_count: u64,
     pub retried_blob_count: u64,

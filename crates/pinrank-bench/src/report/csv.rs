@@ -45,8 +45,10 @@ impl Measurement {
                     ("has_event", machine.events.contains_key(&window.seconds.start).into()),
                 ];
                 let counters = machine.counters.get(&window.seconds.start).into_iter().flatten();
-                for (name, value) in
-                    load_values.into_iter().chain(counters.map(|(name, &value)| (&**name, value)))
+                for (name, value) in load_values
+                    .into_iter()
+                    .chain(load.list_time_shares())
+                    .chain(counters.map(|(name, &value)| (&**name, value)))
                 {
                     let (second, name) =
                         (window.seconds.start - start, name.replace('"', "").replace(',', " "));

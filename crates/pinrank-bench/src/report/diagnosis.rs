@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::table::{Cell, create_cell, format_table};
 use super::windows::Traffic;
 use crate::record::{MachineLoad, MachineOutput, Measurement, Processor};
 use crate::timeline::{Role, format_name};
 
-const ROLES: [Role; 7] = [
+pub(super) const ROLES: [Role; 7] = [
     Role::Search,
     Role::Coordinator,
     Role::Fetch,
@@ -21,9 +22,6 @@ const RANKINGS_COUNTER: &str = "pinrank_scatter_rankings_total";
 const PART_SECONDS: &str = "pinrank_search_part_seconds";
 const PHASE_PREFIX: &str = "pinrank_read_phase_seconds_count{phase=\"";
 
-/// The heading and the value of one column in one window.
-type Cell = (String, String);
-
 impl Measurement {
     /// Returns the lines of the tables and of the CPU families. Only `machine` records their data.
     pub(super) fn format_diagnosis(&self, traffic: &Traffic) -> Vec<String> {
@@ -31,25 +29,24 @@ impl Measurement {
             return Vec::new();
         }
         let start_second = self.get_time_range().0.as_secs();
-        let format_table = |title: &str, list_cells: &dyn Fn(&Range<u64>) -> Vec<Cell>| {
+        let format_windows = |title: &str, list_cells: &dyn Fn(&Range<u64>) -> Vec<Cell>| {
             let rows = traffic.windows.iter().map(|window| {
                 let start =
                     ("from s".to_owned(), (window.seconds.start - start_second).to_string());
                 std::iter::once(start).chain(list_cells(&window.seconds)).collect()
             });
-            std::iter::once(title.to_owned())
-                .chain(align_columns(&rows.collect_vec()))
-                .collect_vec()
+            format_table(title, rows)
         };
         [
-            format_table(
+            format_windows(
                 "for each interactive search: parts to failovers; mean queries of a segment's scan, and ms of a part; mean ms of each phase of a read",
                 &|seconds| self.list_search_cells(seconds),
             ),
-            format_table(
+            format_windows(
                 "the highest CPU % / steal % in each role, and the search node with the longest mean part",
                 &|seconds| self.list_machine_cells(seconds),
             ),
+            self.format_phases(traffic),
             self.format_processors(),
         ]
         .concat()
@@ -145,25 +142,6 @@ impl Measurement {
         };
         Role::NODE_ROLES.map(format_role).into()
     }
-}
-
-fn create_cell(heading: &str, value: f64, precision: usize) -> Cell {
-    let text = if value.is_finite() { format!("{value:.precision$}") } else { "-".to_owned() };
-    (heading.to_owned(), text)
-}
-
-/// Returns a line of headings, and one line for each of `rows`, which have the same columns.
-fn align_columns(rows: &[Vec<Cell>]) -> Vec<String> {
-    let headings = rows[0].iter().map(|(heading, _)| heading).collect_vec();
-    let values = rows.iter().map(|row| row.iter().map(|(_, value)| value).collect_vec());
-    let lines = std::iter::once(headings).chain(values).collect_vec();
-    let widths = (0..lines[0].len())
-        .map(|index| lines.iter().map(|line| line[index].len()).max().unwrap_or(0))
-        .collect_vec();
-    let format_line = |line: &Vec<&String>| {
-        line.iter().zip(&widths).map(|(text, &width)| format!("{text:>width$}")).join(" ")
-    };
-    lines.iter().map(format_line).collect()
 }
 
 #[cfg(test)]

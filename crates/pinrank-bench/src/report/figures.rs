@@ -1,6 +1,7 @@
 //! Computes the figures of a report.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use itertools::Itertools;
 
@@ -153,6 +154,13 @@ impl Report {
         if tcp_rate > 0.0 {
             self.add_figure("batch share of raw TCP", 100.0 * total_rate / tcp_rate, "%");
         }
+        let sum_seconds = |get_duration: fn(&&JobRecord) -> Duration| {
+            jobs.iter().map(get_duration).sum::<Duration>().as_secs_f64()
+        };
+        let streaming_share =
+            sum_seconds(|job| job.streaming_duration) / sum_seconds(|job| job.duration);
+        self.add_figure("batch time streaming", 100.0 * streaming_share, "%");
+        self.add_figure("batch first row p50", first_rows.get_quantile_ms(0.5), "ms");
         self.add_figure("batch first row p95", first_rows.get_quantile_ms(0.95), "ms");
         self.add_figure("batch longest gap", longest_gap.as_secs_f64() * 1e3, "ms");
         self.add_figure("slowest job / median job", 100.0 * rates[0] / rates[rates.len() / 2], "%");

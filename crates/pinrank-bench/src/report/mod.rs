@@ -3,6 +3,8 @@
 mod csv;
 mod diagnosis;
 mod figures;
+mod phases;
+mod table;
 mod targets;
 mod windows;
 

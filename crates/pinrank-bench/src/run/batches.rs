@@ -54,6 +54,9 @@ impl LoadDriver {
             };
             let Some(outcome) = outcome else { continue };
             self.record_outcome(&request, &outcome);
+            if let (0, Outcome::Complete(end_time)) = (index, &outcome) {
+                job.first_batch_duration = Some(*end_time - start_time);
+            }
             if let Outcome::Failed(error) = outcome {
                 eprintln!("a batch failed: {error}");
                 tokio::time::sleep(FAILURE_DELAY).await;

@@ -151,7 +151,7 @@ impl LoadDriver {
         request: &mut Request<'_>,
         mut interruption: impl Future<Output = Outcome> + Unpin,
     ) -> Result<Outcome> {
-        let (job, mut row_count) = (&mut *request.job, 0);
+        let (job, mut row_count, mut first_row_time) = (&mut *request.job, 0, None);
         let outcome = loop {
             let wait_start_time = get_time();
             let next = tokio::select! {
@@ -169,6 +169,7 @@ impl LoadDriver {
             if *request.row_count.borrow() == 0 {
                 job.first_row_latencies.add_latency(time.saturating_sub(request.scheduled_time));
             }
+            first_row_time.get_or_insert(time);
             let byte_count = measure_batch(&batch)?;
             row_count += batch.num_rows() as u64;
             request.row_count.send_modify(|count| *count += batch.num_rows() as u64);
@@ -188,6 +189,7 @@ impl LoadDriver {
                 self.stop.run_until_cancelled(sleep_until(resume_time)).await;
             }
         };
+        job.streaming_duration += first_row_time.map_or(Duration::ZERO, |time| get_time() - time);
         job.batch_count += match outcome {
             Outcome::Complete(_) => request.partition.as_ref().map_or(1.0, |partition| {
                 partition.queries.clone().count() as f64 / stream.row_counts().len() as f64
