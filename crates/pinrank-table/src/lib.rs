@@ -42,9 +42,8 @@ pub use patch::{
     get_patch_column,
 };
 pub use segment::{
-    BlockFile, ConversionMemory, IdIndex, LIST_ITEM_BYTES, PackUsage, SHARD_COUNT, Segment,
-    SegmentDecoder, SegmentRef, ShardId, count_list_items, gather_columns, read_pack_list,
-    write_segment,
+    BlockFile, ConversionMemory, LIST_ITEM_BYTES, PackUsage, SHARD_COUNT, Segment, SegmentDecoder,
+    SegmentRef, ShardId, count_list_items, gather_columns, read_pack_list, write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

@@ -2,6 +2,7 @@
 
 mod files;
 mod filter;
+pub(crate) mod ids;
 pub(crate) mod scheduler;
 pub(crate) mod segments;
 pub(crate) mod service;

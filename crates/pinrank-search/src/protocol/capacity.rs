@@ -11,6 +11,8 @@ use pinrank_rpc::Request;
 use pinrank_table::SegmentRef;
 use serde::{Deserialize, Serialize};
 
+use crate::node::ids::ID_INDEX_BYTES_PER_ROW;
+
 /// Covers the time from a check to its preload, and from that to the commit.
 pub(crate) const RESERVATION_TTL: Duration = Duration::from_secs(15);
 /// Holds each search node's memory for segments, which bounds its capacity while it is silent.
@@ -18,7 +20,7 @@ pub(crate) const BUDGETS_KEY: &str = "search/budgets";
 /// The memory of typical filter columns. What exceeds it can be evicted.
 pub(crate) const FILTER_BYTES_PER_ROW: usize = 16;
 /// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
-const ROW_OVERHEAD_BYTES: usize = 8 + 4 + 4 + FILTER_BYTES_PER_ROW;
+const ROW_OVERHEAD_BYTES: usize = 8 + ID_INDEX_BYTES_PER_ROW + 4 + FILTER_BYTES_PER_ROW;
 /// A write fills a node up to this. The rest is for writes that are not checked.
 const MAX_FILLED_PERCENT: usize = 95;
 

@@ -40,7 +40,11 @@ impl PatchedSegment {
             }
             let batch = files.read_cached_file(file).await?;
             let (schema, segment) = (schema.clone(), self.segment.clone());
-            let select = move || SegmentValues::select(&schema, &batch, segment.id_index());
+            let select = move || {
+                let ids = SegmentValues::get_file_ids(&schema, &batch)?.unwrap_or_default();
+                let id_rows = segment.id_index().join_ids(ids);
+                SegmentValues::select(&schema, &batch, id_rows, segment.row_count())
+            };
             self.values.insert(file.id, Arc::new(run_cpu_task(file.length, select).await?));
         }
         self.values.retain(|id, _| patches.list_value_files().any(|file| file.id == *id));

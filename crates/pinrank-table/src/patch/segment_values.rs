@@ -7,8 +7,6 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use pinrank_core::{Error, Result, TableSchema};
 
-use crate::IdIndex;
-
 /// The values that a patch file has for the IDs of one segment. They depend on no version, so they
 /// can be selected before their write commits.
 #[derive(Debug)]
@@ -32,24 +30,33 @@ pub enum ValueIndex {
 }
 
 impl SegmentValues {
-    /// Copies the rows of the segment with `id_index` out of `file_values`.
+    /// Returns the IDs of `file_values`, unless their one row applies to every ID.
+    pub fn get_file_ids<'a>(
+        schema: &TableSchema,
+        file_values: &'a RecordBatch,
+    ) -> Result<Option<&'a [i64]>> {
+        let Some(ids) = file_values.column_by_name(get_id_name(schema)) else { return Ok(None) };
+        (ids.as_primitive_opt::<Int64Type>().map(|ids| &ids.values()[..]))
+            .filter(|ids| ids.is_sorted_by(|left, right| left < right))
+            .ok_or_else(|| Error::data_corrupted("a patch's IDs are not ascending integers"))
+            .map(Some)
+    }
+
+    /// Copies the rows of a segment with `row_count` rows out of `file_values`. Each of `id_rows` is a
+    /// position, ascending, and the index of its ID in [`Self::get_file_ids`].
     pub fn select(
         schema: &TableSchema,
         file_values: &RecordBatch,
-        id_index: &IdIndex,
+        id_rows: Vec<(u32, u32)>,
+        row_count: usize,
     ) -> Result<Self> {
         let mut batch = file_values.clone();
-        let id_name = schema.stored_schema().field(schema.id_column()).name();
-        let Ok(id_column) = batch.schema_ref().index_of(id_name) else {
+        let Ok(id_column) = batch.schema_ref().index_of(get_id_name(schema)) else {
             return Self::from_constant(batch);
         };
-        let ids = batch.remove_column(id_column);
-        let ids = (ids.as_primitive_opt::<Int64Type>())
-            .filter(|ids| ids.values().is_sorted())
-            .ok_or_else(|| Error::data_corrupted("a patch's IDs are not ascending integers"))?;
-        let (positions, rows): (Vec<_>, Vec<_>) =
-            id_index.join_ids(ids.values()).into_iter().unzip();
-        let index = match rows.len() == id_index.ids().len() {
+        batch.remove_column(id_column);
+        let (positions, rows): (Vec<_>, Vec<_>) = id_rows.into_iter().unzip();
+        let index = match rows.len() == row_count {
             true => ValueIndex::AllRows,
             false => ValueIndex::SomeRows(positions.into()),
         };
@@ -97,6 +104,10 @@ impl ValueIndex {
     pub fn memory_bytes(&self) -> usize {
         if let Self::SomeRows(positions) = self { size_of_val(&**positions) } else { 0 }
     }
+}
+
+fn get_id_name(schema: &TableSchema) -> &str {
+    schema.stored_schema().field(schema.id_column()).name()
 }
 
 #[cfg(test)]

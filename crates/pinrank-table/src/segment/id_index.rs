@@ -1,6 +1,7 @@
 //! The lookup of a segment's positions by row ID.
 
 use std::cmp::Ordering;
+use std::sync::OnceLock;
 
 use arrow::buffer::ScalarBuffer;
 use roaring::RoaringBitmap;
@@ -8,18 +9,24 @@ use roaring::RoaringBitmap;
 use super::Segment;
 
 /// The unique IDs of a segment, with their sort order.
-pub struct IdIndex {
+pub(crate) struct IdIndex {
     ids: ScalarBuffer<i64>,
-    /// All positions, ordered by ID.
-    sorted_positions: Vec<u32>,
+    /// All positions, ordered by ID. A search node has its own index, and never needs them.
+    sorted_positions: OnceLock<Vec<u32>>,
 }
 
 impl IdIndex {
     /// Indexes `ids`, which are in the order of their positions.
     pub fn new(ids: ScalarBuffer<i64>) -> Self {
-        let mut sorted_positions = Vec::from_iter(0..ids.len() as u32);
-        sorted_positions.sort_unstable_by_key(|&position| ids[position as usize]);
-        Self { ids, sorted_positions }
+        Self { ids, sorted_positions: OnceLock::new() }
+    }
+
+    fn get_sorted_positions(&self) -> &[u32] {
+        self.sorted_positions.get_or_init(|| {
+            let mut positions = Vec::from_iter(0..self.ids.len() as u32);
+            positions.sort_unstable_by_key(|&position| self.ids[position as usize]);
+            positions
+        })
     }
 
     /// Returns the IDs, by position.
@@ -29,7 +36,7 @@ impl IdIndex {
 
     /// Returns the size of the index. The IDs belong to the segment's ID column.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(self.sorted_positions.as_slice())
+        self.ids.len() * size_of::<u32>()
     }
 
     /// Returns the positions of `sorted_ids`. It searches the longer of the two sorted lists for each
@@ -41,17 +48,17 @@ impl IdIndex {
             let is_selected = |position: &u32| sorted_ids.binary_search(&get_id(position)).is_ok();
             return (0..self.ids.len() as u32).filter(is_selected).collect();
         }
-        let indexes = sorted_ids
-            .iter()
-            .filter_map(|id| self.sorted_positions.binary_search_by_key(id, get_id).ok());
-        indexes.map(|index| self.sorted_positions[index]).collect()
+        let positions = self.get_sorted_positions();
+        let indexes =
+            sorted_ids.iter().filter_map(|id| positions.binary_search_by_key(id, get_id).ok());
+        indexes.map(|index| positions[index]).collect()
     }
 
     /// Returns each position whose ID is in `sorted_ids`, ascending, with the ID's index there.
     pub(crate) fn join_ids(&self, sorted_ids: &[i64]) -> Vec<(u32, u32)> {
         let get_id = |position: &u32| self.ids[*position as usize];
         let (mut pairs, mut positions, mut ids) =
-            (Vec::new(), &self.sorted_positions[..], sorted_ids);
+            (Vec::new(), self.get_sorted_positions(), sorted_ids);
         while let (Some(position), Some(&id)) = (positions.first(), ids.first()) {
             let own_id = get_id(position);
             match own_id.cmp(&id) {

@@ -27,7 +27,7 @@ pub use self::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
 pub use self::encoding::SegmentDecoder;
 use self::encoding::{decode_segment, encode_segment, split_row_groups};
 pub use self::gather::gather_columns;
-pub use self::id_index::IdIndex;
+use self::id_index::IdIndex;
 use self::pack_list::build_pack_list;
 pub(crate) use self::pack_list::encode_pack_list;
 pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
@@ -76,13 +76,13 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Reads and decodes a segment, and indexes its IDs.
+    /// Reads and decodes a segment.
     pub async fn load(storage: &Storage, segment: &SegmentRef) -> Result<Self> {
         let (bytes, segment) = (storage.read_file(&segment.file).await?, *segment);
         run_cpu_task(segment.memory_bytes, move || Self::decode(bytes, &segment)).await
     }
 
-    /// Decodes `bytes`, the file of `segment`, and indexes its IDs. It blocks.
+    /// Decodes `bytes`, the file of `segment`. It blocks.
     pub fn decode(bytes: Bytes, segment: &SegmentRef) -> Result<Self> {
         let (footer, columns) = decode_segment(bytes, segment.memory_bytes)
             .map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))?;
@@ -97,9 +97,9 @@ impl Segment {
         &self.columns
     }
 
-    /// Returns the ID index and [`Self::columns`].
-    pub fn into_parts(self) -> (IdIndex, Vec<ArrayRef>) {
-        (self.id_index, self.columns)
+    /// Returns [`Self::ids`] and [`Self::columns`].
+    pub fn into_parts(self) -> (ScalarBuffer<i64>, Vec<ArrayRef>) {
+        (self.ids().clone(), self.columns)
     }
 
     /// Returns the row IDs, by position.

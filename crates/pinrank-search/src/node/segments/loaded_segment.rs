@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
 use pinrank_index::{QuerySample, RowMask, SegmentIndex, VectorSource};
-use pinrank_table::IdIndex;
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -18,6 +17,7 @@ use super::rows::{FileRows, SegmentRows};
 use crate::node::files::index_file::{read_index_file, write_index_file};
 use crate::node::files::local_files::SegmentFiles;
 use crate::node::files::row_file::{RowFile, get_components};
+use crate::node::ids::SegmentIds;
 
 /// The mask of the rows that are not in `deleted`.
 #[derive(Clone)]
@@ -37,7 +37,7 @@ pub(crate) struct TableUsage {
 
 pub(crate) struct LoadedSegment {
     pub id: FileId,
-    pub id_index: IdIndex,
+    pub id_index: SegmentIds,
     pub patches: SegmentPatches,
     pub usage: Arc<TableUsage>,
     /// The base from which the next live mask is derived.
@@ -65,7 +65,7 @@ impl LoadedSegment {
         schema: Arc<TableSchema>,
         usage: Arc<TableUsage>,
         files: Option<Arc<SegmentFiles>>,
-        id_index: IdIndex,
+        id_index: SegmentIds,
         rows: SegmentRows,
     ) -> Result<Self> {
         let (vectors, ids) = (get_vector_source(&schema, &rows), id_index.ids());

@@ -4,11 +4,11 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_blocking;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, Result, TableId, TableSchema};
 use pinrank_index::QuerySample;
 use pinrank_storage::Storage;
-use pinrank_table::{IdIndex, Segment, SegmentRef, Snapshot};
+use pinrank_table::{Segment, SegmentRef, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -19,6 +19,7 @@ use crate::metrics;
 use crate::node::files::local_files::LocalFiles;
 use crate::node::files::row_file::RowFile;
 use crate::node::files::segment_download::download_segment;
+use crate::node::ids::{IdIndex, MAX_INLINE_ID_COUNT, SegmentIds};
 use crate::node::scheduler::{BackgroundBudget, lower_thread_priority, run_at_low_priority};
 use crate::protocol::capacity::estimate_required_bytes;
 
@@ -59,6 +60,7 @@ impl TableSegment {
 pub(crate) struct SegmentLoader {
     pub local_files: Option<Arc<LocalFiles>>,
     pub background_budget: Arc<BackgroundBudget>,
+    pub id_index: Arc<IdIndex>,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
     urgent_permits: Arc<Semaphore>,
@@ -88,6 +90,7 @@ impl SegmentLoader {
                 .transpose()?
                 .map(Arc::new),
             background_budget: Arc::new(BackgroundBudget::new(config.thread_count)),
+            id_index: IdIndex::new(),
             storage,
             usages: Mutex::default(),
             urgent_permits: Arc::new(Semaphore::new(permit_count)),
@@ -133,15 +136,19 @@ impl SegmentLoader {
         let files = self.local_files.as_ref().map(|files| files.get_files(id));
         let create_segment = {
             let (schema, files) = (source.schema.clone(), files.clone());
-            move |id_index, rows| LoadedSegment::new(id, schema, usage, files, id_index, rows)
+            let (id_index, table_id) = (self.id_index.clone(), source.table_id);
+            move |ids, rows| {
+                let ids = SegmentIds::new(id_index, table_id, ids)?;
+                LoadedSegment::new(id, schema, usage, files, ids, rows)
+            }
         };
         let (schema, create_from_file) = (source.schema.clone(), create_segment.clone());
         let load_from_file = move || {
             let file = RowFile::open(&files?, &schema)?;
-            let id_index = IdIndex::new(file.ids().clone());
+            let ids = file.ids().clone();
             let rows = SegmentRows::File(Arc::new(FileRows::new(file, Vec::new())));
             // This fails only if the file is damaged.
-            create_from_file(id_index, rows).ok()
+            create_from_file(ids, rows).ok()
         };
         let load_from_file = move || Ok(load_from_file());
         let had_row_file = self.local_files.as_ref().is_some_and(|files| files.has_row_file(id));
@@ -169,13 +176,18 @@ impl SegmentLoader {
                     false => self.storage.read_file_in_background(&segment.file).await?,
                 };
                 run_load_step(promotion, move || {
-                    let (id_index, columns) = Segment::decode(bytes, &segment)?.into_parts();
-                    create_segment(id_index, SegmentRows::Memory(columns.into()))
+                    let (ids, columns) = Segment::decode(bytes, &segment)?.into_parts();
+                    create_segment(ids, SegmentRows::Memory(columns.into()))
                 })
                 .await?
             }
         };
-        let loaded = Arc::new(loaded);
+        let is_expensive = loaded.row_count() > MAX_INLINE_ID_COUNT;
+        let insert_ids = move || {
+            loaded.id_index.insert_rows();
+            Ok(Arc::new(loaded))
+        };
+        let loaded = run_computation(is_expensive, insert_ids).await?;
         let (segment, schema) = (loaded.clone(), source.schema.clone());
         // After a failure, the first filter tries again and reports the error.
         let prepare_filters = move || {

@@ -9,6 +9,7 @@ use pinrank_table::{PatchList, SegmentEntry, Snapshot};
 use super::loaded_segment::LoadedSegment;
 use super::patches::PatchPin;
 use super::rows::gather_rows;
+use crate::node::ids::find_id_rows;
 
 /// All segments of a part or consecutive ones, with their snapshot.
 pub(crate) struct PartSegments {
@@ -40,6 +41,11 @@ impl PartSegments {
 
     pub fn list_entries(&self) -> impl Iterator<Item = &SegmentEntry> {
         self.indexes.iter().map(|&index| &*self.snapshot.segments[index as usize])
+    }
+
+    /// Returns what [`find_id_rows`] does for `segments`.
+    pub fn find_id_rows(&self, ids: &[i64]) -> Vec<Vec<(u32, u32)>> {
+        find_id_rows(self.segments.iter().map(|segment| &segment.id_index), ids)
     }
 
     /// Returns whether reading rows may wait for a disk.

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use super::cache::SegmentCache;
 use super::loaded_segment::LoadedSegment;
 use super::patches::PatchPin;
+use crate::node::ids::find_id_rows;
 
 /// Files that are being read take at most this part of the budget. A larger file is read alone.
 const READ_BUDGET_DIVISOR: usize = 32;
@@ -113,8 +114,11 @@ impl PatchLoader {
             let batch = files.read_file(file).await?;
             let is_expensive = file.length > MAX_INLINE_FILE_BYTES;
             let insert_values = move || {
-                segments.iter().try_for_each(|segment| {
-                    let values = SegmentValues::select(&schema, &batch, &segment.id_index)?;
+                let ids = SegmentValues::get_file_ids(&schema, &batch)?.unwrap_or_default();
+                let id_rows = find_id_rows(segments.iter().map(|segment| &segment.id_index), ids);
+                segments.iter().zip(id_rows).try_for_each(|(segment, id_rows)| {
+                    let row_count = segment.row_count();
+                    let values = SegmentValues::select(&schema, &batch, id_rows, row_count)?;
                     segment.patches.insert_values(file.id, values);
                     Ok(())
                 })

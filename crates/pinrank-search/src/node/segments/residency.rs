@@ -55,6 +55,7 @@ impl SegmentCache {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             self.drop_idle_values(SEGMENT_IDLE_TIMEOUT).await;
+            self.loader.id_index.run_maintenance().await;
             self.free_disk_space(None).await;
             self.free_excess_memory().await;
             while self.refill_memory().await {}

@@ -35,6 +35,7 @@ use super::filter::live_masks::LiveMaskCache;
 use super::filter::masks::{FilterMaskCache, MaskRequest};
 use super::filter::parser::FilterParser;
 use super::filter::slots::MIN_USE_COUNT;
+use super::ids::MAX_INLINE_ID_COUNT;
 use super::scheduler::Scheduler;
 use super::segments::cache::SegmentCache;
 use super::segments::patch_loader::PatchLoader;
@@ -51,8 +52,7 @@ use crate::protocol::{
 
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
-/// Encoding this many hits, or looking up an ID in a segment a tenth as often, takes about half a
-/// millisecond.
+/// Encoding this many hits takes about half a millisecond.
 const MAX_INLINE_HIT_COUNT: usize = 1 << 17;
 /// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
 const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
@@ -219,13 +219,11 @@ impl SearchService {
     ) -> Result<Vec<RoaringBitmap>> {
         match selector {
             RowSelector::Ids(ids) => {
-                let (is_expensive, ids) = (is_expensive_lookup(ids, &loaded), ids.clone());
+                let (is_expensive, ids) = (ids.len() > MAX_INLINE_ID_COUNT, ids.clone());
                 let find_positions = move || {
-                    Ok(loaded
-                        .segments
-                        .iter()
-                        .map(|segment| segment.id_index.find_positions(&ids))
-                        .collect())
+                    let list_positions =
+                        |rows: Vec<(u32, u32)>| rows.iter().map(|row| row.0).collect();
+                    Ok(loaded.find_id_rows(&ids).into_iter().map(list_positions).collect())
                 };
                 run_computation(is_expensive, find_positions).await
             }
@@ -260,16 +258,14 @@ impl SearchService {
     async fn find_ids(self: Arc<Self>, part: Part<FindIds>) -> PartResult<Vec<(i64, u32, u32)>> {
         let find_live_rows = |loaded: Arc<PartSegments>| {
             let ids = part.operation.ids.clone();
-            run_computation(is_expensive_lookup(&ids, &loaded), move || {
+            run_computation(ids.len() > MAX_INLINE_ID_COUNT, move || {
                 let mut rows = Vec::new();
-                for ((segment, entry), &index) in
-                    loaded.segments.iter().zip(loaded.list_entries()).zip(&loaded.indexes)
-                {
-                    let positions = segment.id_index.find_positions(&ids) - &*entry.deleted;
-                    let get_id = |position: u32| segment.id_index.ids()[position as usize];
-                    rows.extend(
-                        positions.iter().map(|position| (get_id(position), index, position)),
-                    );
+                for (id_rows, &index) in loaded.find_id_rows(&ids).iter().zip(&loaded.indexes) {
+                    for &(position, id_index) in id_rows {
+                        if !loaded.snapshot.segments[index as usize].deleted.contains(position) {
+                            rows.push((ids[id_index as usize], index, position));
+                        }
+                    }
                 }
                 Ok(rows)
             })
@@ -278,10 +274,6 @@ impl SearchService {
             self.serve_part(&part, Access::Ids, find_live_rows).await?;
         Ok(PartOutput { digest, output: output.concat() })
     }
-}
-
-fn is_expensive_lookup(ids: &[i64], loaded: &PartSegments) -> bool {
-    ids.len() * loaded.segments.len() > MAX_INLINE_HIT_COUNT / 10
 }
 
 /// Returns the value of [`RankOutput::rows`].
