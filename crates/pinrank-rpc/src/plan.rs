@@ -87,6 +87,9 @@ pub struct ReadHeader {
     /// Authorizes the blobs of a result without a session. They may be collected at any time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blob_grant: Option<LeaseGrant>,
+    /// The addresses of the fetch workers in [`OpenRead::zone`] that may serve the result's blobs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub zone_workers: Vec<String>,
 }
 
 impl ReadHeader {
@@ -120,12 +123,15 @@ pub struct OpenRead {
     /// before it emits a row, and otherwise starts again without this field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_unleased_bytes: Option<u64>,
+    /// The assembler's zone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 impl OpenRead {
     /// Returns the request that starts a read.
     pub fn new(request: ReadRequest) -> Self {
-        Self { request, is_server_held: false, max_unleased_bytes: None }
+        Self { request, is_server_held: false, max_unleased_bytes: None, zone: None }
     }
 
     /// Returns the request that continues, from row `offset`, the read that returned `header`.

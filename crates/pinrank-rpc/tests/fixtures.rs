@@ -42,6 +42,7 @@ fn client_messages_match_their_fixtures() {
         blob_columns: vec![4],
         session: Some((session, grant)),
         blob_grant: None,
+        zone_workers: Vec::new(),
     };
     let locations = Locations::from([(GroupId(1), vec!["worker:7400".into()])]);
     check_call_fixtures(&create_read(vec![vec![0.5, -1.0]]), &(header, locations.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pinrank_catalog::{Catalog, Membership, NodeInfo};
+use pinrank_catalog::{Catalog, Membership, NodeInfo, Zone};
 use pinrank_core::{NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Router, RpcClient};
 use tokio::sync::{OnceCell, watch};
@@ -58,6 +58,7 @@ pub(crate) struct Context {
     pub node_id: NodeId,
     pub is_coordinator: bool,
     pub address: String,
+    pub zone: Option<Zone>,
     /// The live nodes, sorted by ID. Empty on a node with only the fetch role, which uses the
     /// addresses in the placement map instead.
     pub nodes: watch::Receiver<Arc<Vec<NodeInfo>>>,

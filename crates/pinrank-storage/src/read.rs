@@ -14,12 +14,11 @@ use pinrank_core::{
 };
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::{Recovery, hedge};
-use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::LocalFile;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
-use crate::placement::{locate_group, locate_holders};
+use crate::placement::{locate_holders, locate_nearest};
 use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
 use crate::worker::Worker;
 
@@ -185,8 +184,7 @@ async fn read_remote_extent(context: &Context, extent: &Arc<Extent>) -> Result<V
             |_: &Error| store.report_damage(extent.file_id, extent.offset, extent.parts.clone());
         return extent.verify_parts(bytes, "the store").await.inspect_err(report);
     }
-    let mut addresses = locate_group(context, extent.group);
-    addresses.shuffle(&mut rand::rng());
+    let addresses = locate_nearest(context, extent.group);
     if let Ok(parts) = read_from_replicas(context, extent, addresses).await {
         return Ok(parts);
     }

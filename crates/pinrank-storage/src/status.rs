@@ -1,5 +1,6 @@
 //! Reports for operators.
 
+use pinrank_catalog::Zone;
 use pinrank_core::{FileId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +11,8 @@ pub struct StorageStatus {
     pub store: String,
     /// The number of fetch workers for each file.
     pub replica_count: usize,
-    /// Whether every file has all its copies on online workers and no worker is still draining.
-    /// Always true with a store.
+    /// Whether every file has all its copies on online workers, in as many zones as those allow, and
+    /// no worker is still draining. Always true with a store.
     pub is_replicated: bool,
     /// The state of the replicas. `None` with a store, or while the controller is unreachable.
     pub replication: Option<ReplicationStatus>,
@@ -54,12 +55,21 @@ pub struct ReplicationStatus {
     pub fault_tolerance: usize,
     /// How many more workers can fail before writes do.
     pub write_fault_tolerance: usize,
+    /// How many more whole zones can be lost without losing a file. `None` without zones.
+    #[serde(default)]
+    pub zone_fault_tolerance: Option<usize>,
+    /// How many more whole zones can fail before writes do. `None` without zones.
+    #[serde(default)]
+    pub zone_write_fault_tolerance: Option<usize>,
     /// The number of live files.
     pub file_count: u64,
     /// The size of one copy of the live files.
     pub file_bytes: u64,
     /// Files with fewer than `replica_count` intact copies on online workers.
     pub under_replicated_file_count: u64,
+    /// Files with more copies in one zone than the online workers' zones require.
+    #[serde(default)]
+    pub under_spread_file_count: u64,
     /// Files with no intact copy on an online worker.
     pub unavailable_file_count: u64,
     /// The IDs of up to 16 of those files.
@@ -79,6 +89,9 @@ pub struct WorkerStatus {
     pub node_id: NodeId,
     /// Its last known address.
     pub address: String,
+    /// Its last known zone.
+    #[serde(default)]
+    pub zone: Option<Zone>,
     /// Whether it answered the controller.
     pub is_online: bool,
     /// Whether it is being drained. It can be stopped once `group_count` is 0.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Revision, Roles};
+use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Revision, Roles, Zone};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, ClusterId, Error, FileId, FileRef, GroupId, NodeId, Result};
 use pinrank_rpc::{Router, RpcClient};
@@ -139,6 +139,7 @@ impl Storage {
             node_id: local_node.id,
             is_coordinator: local_node.roles.coordinator,
             address: local_node.address.clone(),
+            zone: local_node.zone.clone(),
             nodes: if watches_members {
                 membership.subscribe()
             } else {
@@ -198,6 +199,7 @@ impl Storage {
             node_id: node.id,
             is_coordinator: true,
             address: String::new(),
+            zone: None,
             nodes: watch::channel(Arc::new(vec![node])).1,
             worker_view: None,
             placement: Placement::new(catalog.clone()),
@@ -311,6 +313,11 @@ impl Storage {
     /// It needs the list of live nodes, which a node with only the fetch role does not have.
     pub fn locate_group(&self, group: GroupId) -> Vec<String> {
         placement::locate_group(&self.context, group)
+    }
+
+    /// Returns the addresses of the live fetch workers in `zone`, without I/O.
+    pub fn list_zone_workers(&self, zone: &Zone) -> Vec<String> {
+        placement::list_zone_workers(&self.context, zone)
     }
 
     /// Reads the placement map from the catalog. Call it when `locate_group` returns no address.

@@ -52,7 +52,12 @@ pub(super) fn start_driver(
     let blob_columns = session.header.blob_columns.clone();
     let driver = Driver {
         window: Window::new(schema, blob_columns, budget, &options, is_loopback),
-        scheduler: Scheduler::new(fetcher, options.max_in_flight_bytes, session.recorder.clone()),
+        scheduler: Scheduler::new(
+            fetcher,
+            options.max_in_flight_bytes,
+            &session.header.zone_workers,
+            session.recorder.clone(),
+        ),
         session,
         options,
         plan_fields: first_block.rows.schema_ref().fields().clone(),

@@ -107,7 +107,8 @@ impl ResultStream {
         let recorder = Recorder::default();
         let deadline = Deadline { start_time: Instant::now(), timeout_ms: request.timeout_ms };
         let open_read = async |max_unleased_bytes| {
-            let open = OpenRead { max_unleased_bytes, ..OpenRead::new(request.clone()) };
+            let zone = fetcher.zone.as_deref().map(str::to_owned);
+            let open = OpenRead { max_unleased_bytes, zone, ..OpenRead::new(request.clone()) };
             let outcome = timeout(open_timeout, service.open_read(open)).await;
             let (header, block) = outcome.map_err(|_| {
                 create_stall_error(
@@ -121,7 +122,7 @@ impl ResultStream {
         let opening = async {
             let (header, block, schema) = open_read(Some(get_max_unleased_bytes(&options))).await?;
             let Some(grant) = header.blob_grant else { return Ok((header, block, schema)) };
-            let layout = (header.blob_columns.as_slice(), schema.clone());
+            let layout = (&header, schema.clone());
             match fetch_unleased_blobs(block, layout, grant, &fetcher, &options, &recorder).await {
                 Ok(rows) => Ok((header, PlanBlock { rows, locations: Default::default() }, schema)),
                 Err(error) => {

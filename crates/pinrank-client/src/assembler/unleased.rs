@@ -8,7 +8,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pinrank_core::{Error, Result};
-use pinrank_rpc::plan::{LeaseGrant, PlanBlock};
+use pinrank_rpc::plan::{LeaseGrant, PlanBlock, ReadHeader};
 use tokio::time::timeout;
 
 use super::StreamOptions;
@@ -28,7 +28,7 @@ pub(super) fn get_max_unleased_bytes(options: &StreamOptions) -> u64 {
 /// replicas, because only a read with a lease can locate it again.
 pub(super) async fn fetch_unleased_blobs(
     PlanBlock { rows, locations }: PlanBlock,
-    (blob_columns, schema): (&[usize], SchemaRef),
+    (ReadHeader { blob_columns, zone_workers, .. }, schema): (&ReadHeader, SchemaRef),
     grant: LeaseGrant,
     fetcher: &BlobFetcher,
     options: &StreamOptions,
@@ -36,8 +36,12 @@ pub(super) async fn fetch_unleased_blobs(
 ) -> Result<RecordBatch> {
     let budget = fetcher.add_budget(options.buffer_bytes);
     let blobs = BlobBuffer::new(list_handles(&rows, blob_columns), budget);
-    let mut scheduler =
-        Scheduler::new(fetcher.clone(), options.max_in_flight_bytes, recorder.clone());
+    let mut scheduler = Scheduler::new(
+        fetcher.clone(),
+        options.max_in_flight_bytes,
+        zone_workers,
+        recorder.clone(),
+    );
     scheduler.update_locations(locations);
     scheduler.queue_blobs(&blobs, &[], 0);
     let fetch = async {

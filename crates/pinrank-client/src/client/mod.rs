@@ -43,6 +43,9 @@ pub struct ClientOptions {
     /// The `HOST:PORT` of a fetch worker on the client's machine. While it answers, it receives the
     /// large writes instead of a random worker, so their rows cross the network once less.
     pub local_worker: Option<String>,
+    /// The zone of the client's machine, whose workers its reads prefer. The default is the
+    /// environment variable `PINRANK_ZONE`.
+    pub zone: Option<String>,
 }
 
 impl ClientOptions {
@@ -54,6 +57,7 @@ impl ClientOptions {
             retry_timeout: Duration::from_secs(30),
             stream: StreamOptions::default(),
             local_worker: None,
+            zone: std::env::var("PINRANK_ZONE").ok().filter(|zone| !zone.is_empty()),
         }
     }
 }
@@ -125,7 +129,7 @@ impl Client {
                 options.retry_timeout,
             )),
             known_table_ids: Arc::default(),
-            fetcher: BlobFetcher::new(rpc_client),
+            fetcher: BlobFetcher::new(rpc_client, options.zone.clone()),
             authorization,
             stream_options: options.stream,
             settings,

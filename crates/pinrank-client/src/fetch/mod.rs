@@ -25,15 +25,18 @@ pub struct BlobFetcher {
     rpc_client: RpcClient,
     connections: Arc<ConnectionPool>,
     buffers: BufferPool,
+    pub(crate) zone: Option<Arc<str>>,
 }
 
 impl BlobFetcher {
-    /// Creates a fetcher that connects with the token and TLS settings of `rpc_client`.
-    pub fn new(rpc_client: RpcClient) -> Self {
+    /// Creates a fetcher that connects with the token and TLS settings of `rpc_client`, and prefers
+    /// the workers in `zone`.
+    pub fn new(rpc_client: RpcClient, zone: Option<String>) -> Self {
         Self {
             rpc_client,
             connections: Arc::new(ConnectionPool::new()),
             buffers: BufferPool::default(),
+            zone: zone.map(Arc::from),
         }
     }
 

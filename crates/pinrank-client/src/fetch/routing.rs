@@ -3,7 +3,7 @@
 //! A queued blob is offered to all its replicas. So a slow or busy worker takes fewer blobs, instead
 //! of receiving an equal share for which the whole stream waits. See journal/fetch-scheduling.md.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,9 @@ const LATENCY_WEIGHT: f32 = 0.25;
 const DECLINING_RATIOS: [f32; 2] = [1.3, 3.0];
 /// A slow worker still gets a few blobs, or its latency would never be measured again.
 const MAX_DECLINED_SHARE: f32 = 0.95;
+/// A worker outside the stream's zone counts as this much slower. So it declines nearly all blobs
+/// that an equally fast worker in the zone has, and fewer as that one slows down under its load.
+const OTHER_ZONE_LATENCY_FACTOR: f32 = DECLINING_RATIOS[1];
 
 /// The obligation to fill one slot. Each unfilled slot that needs a transfer has exactly one job:
 /// queued, running or deferred.
@@ -59,6 +62,8 @@ pub(super) struct Worker {
     pub address: Arc<str>,
     pub transfer_count: usize,
     pub avoided_until: Instant,
+    /// 1 in the stream's zone, or if the stream has none.
+    latency_factor: f32,
     /// The moving average of its transfers' seconds for each MiB. Unlike `transfer_count`, it shows
     /// the load from other streams.
     latency: Option<f32>,
@@ -88,9 +93,12 @@ impl Worker {
         if self.avoided_until.max(now) != other.avoided_until.max(now) {
             return self.avoided_until > other.avoided_until;
         }
-        let Some((latency, other_latency)) = self.latency.zip(other.latency) else { return false };
+        let factor_ratio = self.latency_factor / other.latency_factor;
+        let Some((latency, other_latency)) = self.latency.zip(other.latency) else {
+            return factor_ratio > 1.0 && other.has_capacity();
+        };
         let [min_ratio, max_ratio] = DECLINING_RATIOS;
-        let share = (latency / other_latency - min_ratio) / (max_ratio - min_ratio);
+        let share = (factor_ratio * latency / other_latency - min_ratio) / (max_ratio - min_ratio);
         let fraction = f32::from(FixedState::default().hash_one(position) as u16) / 65536.0;
         other.has_capacity() && fraction < share && fraction < MAX_DECLINED_SHARE
     }
@@ -111,6 +119,8 @@ type Replicas = HashMap<GroupId, Vec<usize>, foldhash::fast::RandomState>;
 pub(super) struct Routes {
     pub workers: Vec<Worker>,
     worker_indexes: HashMap<String, usize>,
+    /// The addresses of the workers in the stream's zone.
+    zone_workers: HashSet<String>,
     replicas: Replicas,
     /// The queued jobs by position.
     jobs: BTreeMap<u64, Job>,
@@ -119,10 +129,11 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new() -> Self {
+    pub fn new(zone_workers: &[String]) -> Self {
         Self {
             workers: Vec::new(),
             worker_indexes: HashMap::new(),
+            zone_workers: zone_workers.iter().cloned().collect(),
             replicas: Replicas::default(),
             jobs: BTreeMap::new(),
             deferred_jobs: Vec::new(),
@@ -146,10 +157,12 @@ impl Routes {
 
     fn register_worker(&mut self, address: String) -> usize {
         *self.worker_indexes.entry(address).or_insert_with_key(|address| {
+            let is_near = self.zone_workers.is_empty() || self.zone_workers.contains(address);
             self.workers.push(Worker {
                 address: address.as_str().into(),
                 transfer_count: 0,
                 avoided_until: Instant::now(),
+                latency_factor: if is_near { 1.0 } else { OTHER_ZONE_LATENCY_FACTOR },
                 latency: None,
                 offers: VecDeque::new(),
             });
@@ -272,7 +285,7 @@ mod tests {
     fn create_routes(handle: BlobHandle) -> (Routes, Arc<BlobBuffer>, impl Iterator<Item = Job>) {
         let signed = SignedHandle::sign(&get_secret(), LeaseId([0; 16]), handle);
         let buffer = BlobBuffer::new(vec![signed; 1000], BufferPool::default().add_budget(1024));
-        let mut routes = Routes::new();
+        let mut routes = Routes::new(&[]);
         routes
             .update_locations([(handle.group, vec!["a".into(), "b".into()])].into_iter().collect());
         let create_job =
@@ -297,6 +310,25 @@ mod tests {
         assert!((70..130).contains(&count_taken_jobs(215, 0)));
         assert!((1..25).contains(&count_taken_jobs(5000, 0)));
         assert_eq!(count_taken_jobs(5000, MAX_TRANSFERS_PER_WORKER), 200);
+    }
+
+    #[test]
+    fn other_zone_takes_jobs_only_as_the_own_zone_slows_down_or_reaches_its_limit() {
+        let count_remote_jobs = |local_duration_ms: Option<u64>, local_transfer_count| {
+            let (mut routes, _, jobs) = create_routes(HANDLE);
+            jobs.take(200).for_each(|job| routes.queue_job(job));
+            routes.workers[0].latency_factor = OTHER_ZONE_LATENCY_FACTOR;
+            if let Some(duration_ms) = local_duration_ms {
+                routes.workers[0].record_transfer(1 << 20, Duration::from_millis(100));
+                routes.workers[1].record_transfer(1 << 20, Duration::from_millis(duration_ms));
+            }
+            routes.workers[1].transfer_count = local_transfer_count;
+            routes.take_jobs(0, Instant::now()).len()
+        };
+        assert_eq!(count_remote_jobs(None, 0), 0);
+        assert!((1..25).contains(&count_remote_jobs(Some(100), 0)));
+        assert_eq!(count_remote_jobs(Some(250), 0), 200);
+        assert_eq!(count_remote_jobs(Some(100), MAX_TRANSFERS_PER_WORKER), 200);
     }
 
     #[test]

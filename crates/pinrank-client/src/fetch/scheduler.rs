@@ -93,14 +93,19 @@ impl RunningTransfer {
 }
 
 impl Scheduler {
-    pub fn new(fetcher: BlobFetcher, max_in_flight_bytes: usize, recorder: Recorder) -> Self {
+    pub fn new(
+        fetcher: BlobFetcher,
+        max_in_flight_bytes: usize,
+        zone_workers: &[String],
+        recorder: Recorder,
+    ) -> Self {
         let mut inspections = interval(INSPECTION_INTERVAL);
         inspections.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             fetcher,
             max_in_flight_bytes,
             recorder,
-            routes: Routes::new(),
+            routes: Routes::new(zone_workers),
             policy: HedgePolicy::new(),
             tasks: JoinSet::new(),
             transfers: HashMap::new(),

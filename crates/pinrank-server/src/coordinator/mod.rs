@@ -92,7 +92,8 @@ impl Coordinator {
             max_forwarded_row_count: compute_max_row_count(),
             max_row_item_count: compute_quarter_capacity(LIST_ITEM_BYTES as u64),
         });
-        let fetcher = BlobFetcher::new(context.rpc_client.clone());
+        let zone = context.membership.local_node().zone.as_ref().map(ToString::to_string);
+        let fetcher = BlobFetcher::new(context.rpc_client.clone(), zone);
         let (cursors, speculations, memory) = Default::default();
         Arc::new(Self {
             context,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pinrank_catalog::{FormatLevel, NodeInfo, encode_value};
+use pinrank_catalog::{FormatLevel, NodeInfo, Zone, encode_value};
 use pinrank_core::{ClusterId, Error, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_storage::StorageStatus;
@@ -87,6 +87,7 @@ struct ClusterStatus {
 struct MemberStatus {
     #[serde(flatten)]
     node: NodeInfo,
+    zone: Option<Zone>,
     status: Option<NodeStatus>,
 }
 
@@ -100,7 +101,7 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let calls = members.into_iter().map(|node| async move {
         let status =
             context.rpc_client.call(&node.address, &GetNodeStatus, STATUS_TIMEOUT).await.ok();
-        MemberStatus { node, status }
+        MemberStatus { zone: node.zone.clone(), node, status }
     });
     let (nodes, storage, failing_endpoints) = tokio::join!(
         join_all(calls),
@@ -108,7 +109,7 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
         context.tables.catalog().list_failing_endpoints()
     );
     let storage = storage?;
-    let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status }| {
+    let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status, .. }| {
         (node, status.as_ref().map(|status| &status.problems[..]))
     }));
     let blockers = context.tables.storage().list_offline_blockers().await?;

@@ -97,6 +97,15 @@ pub(super) fn find_problems(
         );
         Problem::new_degraded("erasure_blocked", message)
     }));
+    if members.iter().any(|(node, _)| node.zone.is_some()) {
+        let zoneless_nodes = members
+            .iter()
+            .filter(|(node, _)| node.zone.is_none() && (node.roles.fetch || node.roles.search));
+        problems.extend(zoneless_nodes.map(|(node, _)| {
+            let message = name_node(node) + " has no --zone, although other nodes have one";
+            Problem::new_degraded("node_without_zone", message)
+        }));
+    }
     problems.extend(find_missing_roles(members, storage));
     problems.extend(find_storage_problems(members, storage));
     problems.sort_by_key(|problem| std::cmp::Reverse(problem.state));
@@ -194,6 +203,14 @@ fn find_storage_problems(members: &[MemberReport], storage: &StorageStatus) -> V
             "{count} files have fewer than {copy_count} copies; {tolerance} more disks may be lost"
         );
         problems.push(Problem::new_degraded("under_replicated", message));
+    }
+    if let count @ 1.. = replication.under_spread_file_count {
+        let message = format!(
+            "{count} files have several copies in one zone and too few in another; {} more zones \
+             may be lost",
+            replication.zone_fault_tolerance.unwrap_or(0)
+        );
+        problems.push(Problem::new_degraded("under_spread", message));
     }
     problems
 }

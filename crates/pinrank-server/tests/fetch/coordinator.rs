@@ -58,7 +58,7 @@ impl Plan {
 
     fn open_read(
         &mut self,
-        OpenRead { request, is_server_held, max_unleased_bytes }: OpenRead,
+        OpenRead { request, is_server_held, max_unleased_bytes, .. }: OpenRead,
     ) -> Result<((ReadHeader, Locations), Bytes)> {
         self.open_count += 1;
         self.refusal.clone().map_or(Ok(()), Err)?;
@@ -77,6 +77,7 @@ impl Plan {
             blob_columns: vec![1, 2],
             session: Some((session, self.create_grant(lease)?)),
             blob_grant: None,
+            zone_workers: Vec::new(),
         };
         if let Some(replicas) =
             self.unleased_replicas.as_ref().filter(|_| max_unleased_bytes.is_some())

@@ -13,17 +13,16 @@ use tokio::time::Instant;
 use super::foreign_files::{self, RepairSources};
 use super::live_index::LiveIndex;
 use super::{LiveFileListing, LiveFiles, rollback};
+use crate::UnreadableFile;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::pending::PendingDeletion;
 use crate::placement::{Epoch, Group, PlacementMap};
 use crate::protocol::{Reconcile, ReconcileReport};
 use crate::upload::{UploadListing, get_start_revision};
-use crate::{ReplicationStatus, UnreadableFile, WorkerStatus};
 
 const RECONCILE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A worker lists its directory in each call.
 const RECONCILE_TIMEOUT_PER_FILE: Duration = Duration::from_micros(20);
-const MAX_UNAVAILABLE_FILE_IDS: usize = 16;
 
 pub(super) struct Inspection {
     pub uploads: UploadListing,
@@ -253,79 +252,6 @@ impl Inspection {
             // After a rollback, the files that the listing lacks may be on other workers.
             !self.is_complete() || self.live_files.groups.contains_key(&group_id)
         });
-    }
-
-    /// Counts only the copies on members that answered. A joiner's copy is not yet protected
-    /// against a change of the group's target.
-    pub fn summarize_status(&self, replica_count: usize) -> ReplicationStatus {
-        let get_members =
-            |group_id| self.map.groups.get(group_id).map_or(&[][..], |group| &group.members);
-        let mut missing_counts = HashMap::<GroupId, HashMap<FileId, usize>>::new();
-        for (worker, file) in self.iter_missing_files() {
-            *missing_counts.entry(file.group).or_default().entry(file.id).or_default() +=
-                usize::from(get_members(&file.group).contains(&worker));
-        }
-        let writable_workers = (self.reports.iter())
-            .filter(|(worker, report)| report.is_writable && !self.map.is_draining(**worker));
-        let mut status = ReplicationStatus {
-            write_fault_tolerance: writable_workers.count().saturating_sub(replica_count),
-            group_count: self.map.groups.len(),
-            moving_group_count: self
-                .map
-                .groups
-                .values()
-                .filter(|group| group.target.is_some())
-                .count(),
-            workers: self.summarize_workers(),
-            ..ReplicationStatus::default()
-        };
-        let count_online_members = |group_id| {
-            get_members(group_id).iter().filter(|member| self.reports.contains_key(member)).count()
-        };
-        // An open upload may have files in any group, which its commit will make live.
-        let upload_groups = self.map.groups.keys().filter(|_| !self.uploads.records.is_empty());
-        let mut min_copy_count = upload_groups
-            .map(count_online_members)
-            .fold(replica_count.min(self.reports.len()), usize::min);
-        for (group_id, group) in &self.live_files.groups {
-            status.file_count += group.files.len() as u64;
-            status.file_bytes += group.byte_count;
-            let (online_count, missing_counts) =
-                (count_online_members(group_id), missing_counts.get(group_id));
-            if online_count >= replica_count && missing_counts.is_none() {
-                continue;
-            }
-            for file in &group.files {
-                let missing_count = missing_counts.and_then(|counts| counts.get(&file.id));
-                let copy_count = online_count - missing_count.unwrap_or(&0);
-                min_copy_count = min_copy_count.min(copy_count);
-                status.under_replicated_file_count += u64::from(copy_count < replica_count);
-                status.unavailable_file_count += u64::from(copy_count == 0);
-                if copy_count == 0 && status.unavailable_file_ids.len() < MAX_UNAVAILABLE_FILE_IDS {
-                    status.unavailable_file_ids.push(file.id);
-                }
-            }
-        }
-        ReplicationStatus { fault_tolerance: min_copy_count.saturating_sub(1), ..status }
-    }
-
-    fn summarize_workers(&self) -> Vec<WorkerStatus> {
-        let groups_by_holder = self.map.index_groups_by_holder();
-        let workers = self.map.workers.iter().map(|(&node_id, record)| {
-            let usage = self.reports.get(&node_id).map(|report| report.usage);
-            WorkerStatus {
-                node_id,
-                address: record.address.clone(),
-                is_online: usage.is_some(),
-                is_draining: self.map.is_draining(node_id),
-                group_count: groups_by_holder.get(&node_id).map_or(0, Vec::len),
-                stored_bytes: usage.unwrap_or_default().stored_bytes,
-                available_bytes: usage.unwrap_or_default().available_bytes,
-            }
-        });
-        workers
-            .filter(|worker| worker.is_online || !worker.is_draining || worker.group_count > 0)
-            .collect()
     }
 
     pub fn iter_missing_files(&self) -> impl Iterator<Item = (NodeId, &FileRef)> {

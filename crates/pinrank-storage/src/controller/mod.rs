@@ -13,6 +13,7 @@ mod orphans;
 mod rollback;
 mod round;
 mod store_damage;
+mod summary;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -33,7 +34,7 @@ pub(crate) use self::rollback::{read_history_id, record_rollback};
 use self::store_damage::StoreDamage;
 pub(crate) use self::store_damage::send_damage_reports;
 use crate::context::Context;
-use crate::placement::PlacementMap;
+use crate::placement::{PlacementMap, WorkerSet};
 use crate::protocol::{
     AwaitRound, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound, VerifyStoredRange,
 };
@@ -206,6 +207,7 @@ pub(crate) async fn get_status(context: &Context) -> StorageStatus {
         unreadable_files.is_empty()
             && context.get_nodes().iter().filter(|node| node.roles.fetch).all(is_listed)
             && status.under_replicated_file_count == 0
+            && status.under_spread_file_count == 0
             && status.fault_tolerance + 1 == context.replica_count
             && status.workers.iter().all(|worker| !worker.is_draining || worker.group_count == 0)
     };
@@ -265,22 +267,15 @@ async fn admit_workers(context: &Context) {
             let workers = nodes.iter().filter(|node| node.roles.fetch);
             for node in nodes.iter() {
                 if node.roles.fetch || successor.is_discarded(node.id) {
-                    successor.register_worker(node.id, &node.address);
+                    successor.register_worker(node.id, &node.address, node.zone.as_ref());
                 }
             }
             if has_groups {
-                let workers = workers
-                    .map(|node| node.id)
-                    .filter(|&worker| {
-                        !successor.is_draining(worker) && !failed_workers.contains(&worker)
-                    })
-                    .collect();
-                placement::add_missing_groups(
-                    &mut successor,
-                    workers,
-                    replica_count,
-                    &mut rand::rng(),
-                );
+                let workers = workers.filter(|node| {
+                    !successor.is_draining(node.id) && !failed_workers.contains(&node.id)
+                });
+                let workers = WorkerSet::from_nodes(workers, replica_count);
+                placement::add_missing_groups(&mut successor, &workers, &mut rand::rng());
             }
             Ok(successor)
         });

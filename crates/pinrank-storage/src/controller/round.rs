@@ -107,7 +107,13 @@ impl Controller<'_> {
         let (input, replica_count) = (inspection.clone(), context.replica_count);
         let (status, successor) = run_blocking(move || {
             let status = input.summarize_status(replica_count);
-            Ok((status, plan_successor(&input, &lost_workers, &failed_workers, threshold_bytes)))
+            let inputs = MoveInputs {
+                replica_count,
+                rebalance_threshold_bytes: threshold_bytes,
+                lost_workers: &lost_workers | &failed_workers,
+                ..MoveInputs::default()
+            };
+            Ok((status, plan_successor(&input, &lost_workers, inputs)))
         })
         .await?;
         if context.store.is_none() {
@@ -209,26 +215,17 @@ impl Controller<'_> {
     }
 }
 
+/// `lost_workers` are the offline ones among those of `inputs`, whose sizes and other workers it adds.
 fn plan_successor(
     inspection: &Inspection,
     lost_workers: &HashSet<NodeId>,
-    failed_workers: &HashSet<NodeId>,
-    rebalance_threshold_bytes: Option<u64>,
+    mut inputs: MoveInputs,
 ) -> PlacementMap {
     let sum_bytes = |files: &[FileRef]| files.iter().map(|file| file.length).sum::<u64>();
     let mut map = inspection.map.create_successor();
     inspection.complete_moves(&mut map);
-    let mut inputs = MoveInputs {
-        group_bytes: inspection
-            .live_files
-            .groups
-            .iter()
-            .map(|(&group_id, group)| (group_id, group.byte_count))
-            .collect(),
-        rebalance_threshold_bytes,
-        lost_workers: lost_workers | failed_workers,
-        ..MoveInputs::default()
-    };
+    let groups = inspection.live_files.groups.iter();
+    inputs.group_bytes = groups.map(|(&group_id, group)| (group_id, group.byte_count)).collect();
     for &worker in map.workers.keys() {
         if map.is_draining(worker) || inputs.lost_workers.contains(&worker) {
             inputs.leaving_workers.insert(worker);

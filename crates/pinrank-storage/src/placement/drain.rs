@@ -55,7 +55,8 @@ pub(crate) async fn set_worker_state(
             .or(map.workers.get(&node_id).map(|worker| &worker.address))
             .or(marker.map(|marker| &marker.node.address))
             .ok_or_else(|| Error::not_found(format!("node {node_id} is not a fetch worker")))?;
-        map.workers.insert(node_id, WorkerRecord { address: address.clone(), state });
+        let zone = map.get_zone(&node_id).cloned();
+        map.workers.insert(node_id, WorkerRecord { address: address.clone(), state, zone });
         let remaining_count = workers().filter(|node| !map.is_draining(node.id)).count();
         let removes_replicas = is_drain && online_worker.is_some() && context.store.is_none();
         if removes_replicas && remaining_count < context.replica_count {

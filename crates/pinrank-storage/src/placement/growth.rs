@@ -3,13 +3,14 @@
 //! A new worker gets new, empty groups. These need no catch-up and wait for no upload, so the
 //! worker takes writes after one change of the map. See journal/placement-groups.md.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use pinrank_core::{GroupId, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{Group, PlacementMap};
+use super::spread::{ZoneIndex, count_zone_peers};
+use super::{Group, PlacementMap, WorkerSet};
 
 /// The least number of groups that a worker belongs to. It bounds the granularity of rebalancing.
 pub(super) const MIN_GROUPS_PER_WORKER: usize = 16;
@@ -20,58 +21,90 @@ pub(super) const MAX_SPREAD_GROUP_COUNT: usize = 16_384;
 
 /// Adds groups until each of the registered `workers` belongs to one for each other worker, within
 /// the two limits. Each group of a lost worker can be rebuilt from and onto a different worker.
-pub(crate) fn add_missing_groups(
-    map: &mut PlacementMap,
-    mut workers: Vec<NodeId>,
-    replica_count: usize,
-    rng: &mut impl Rng,
-) {
-    if workers.len() < replica_count {
-        return;
-    }
-    workers.shuffle(rng);
-    let indexes: HashMap<NodeId, usize> = workers.iter().copied().zip(0..).collect();
-    let mut group_counts = vec![0; workers.len()];
-    let members = map.groups.values().flat_map(Group::get_planned_members);
-    members.filter_map(|member| indexes.get(member)).for_each(|&index| group_counts[index] += 1);
-
+pub(crate) fn add_missing_groups(map: &mut PlacementMap, workers: &WorkerSet, rng: &mut impl Rng) {
+    let Some(mut builder) = GroupBuilder::new(workers, map.groups.values(), rng) else { return };
+    let worker_count = builder.workers.len();
     // The limits keep the map from growing as workers are replaced. Past them, a new worker gets its
     // groups through repair and rebalancing.
     let spread_count =
-        (MAX_SPREAD_GROUP_COUNT * replica_count / workers.len()).min(workers.len() - 1);
-    let spread_limit = MAX_SPREAD_GROUP_COUNT.min(spread_count * workers.len());
-    let total_limit = MIN_GROUPS_PER_WORKER * workers.len()
+        (MAX_SPREAD_GROUP_COUNT * workers.replica_count / worker_count).min(worker_count - 1);
+    let spread_limit = MAX_SPREAD_GROUP_COUNT.min(spread_count * worker_count);
+    let total_limit = MIN_GROUPS_PER_WORKER * worker_count
         + if spread_count > MIN_GROUPS_PER_WORKER { spread_limit } else { 0 };
-    for (count, limit) in [(MIN_GROUPS_PER_WORKER, total_limit), (spread_count, spread_limit)] {
+    builder.add_groups(map, MIN_GROUPS_PER_WORKER, total_limit);
+    builder.add_groups(map, spread_count, spread_limit);
+}
+
+/// Gives each of the registered `workers` one new group, for a writer that has no writable one.
+/// After the failure of a zone that is every writer, so a single group would be a bottleneck.
+pub(crate) fn add_writable_groups(map: &mut PlacementMap, workers: &WorkerSet, rng: &mut impl Rng) {
+    if let Some(mut builder) = GroupBuilder::new(workers, [], rng) {
+        builder.add_groups(map, 1, usize::MAX);
+    }
+}
+
+struct GroupBuilder {
+    /// In random order.
+    workers: Vec<(NodeId, ZoneIndex)>,
+    group_counts: Vec<usize>,
+    replica_count: usize,
+}
+
+impl GroupBuilder {
+    /// Returns `None` if `workers` are too few for a group.
+    fn new<'a>(
+        workers: &WorkerSet,
+        counted_groups: impl IntoIterator<Item = &'a Group>,
+        rng: &mut impl Rng,
+    ) -> Option<Self> {
+        let (replica_count, mut workers) =
+            (workers.replica_count, Vec::from_iter(workers.iter_workers()));
+        // The order must depend only on `rng`.
+        workers.sort_unstable();
+        workers.shuffle(rng);
+        let indexes: HashMap<_, usize> = workers.iter().map(|worker| worker.0).zip(0..).collect();
+        let mut group_counts = vec![0; workers.len()];
+        let members = counted_groups.into_iter().flat_map(Group::get_planned_members);
+        members
+            .filter_map(|member| indexes.get(member))
+            .for_each(|&index| group_counts[index] += 1);
+        (workers.len() >= replica_count).then_some(Self { workers, group_counts, replica_count })
+    }
+
+    /// Adds groups until each worker has `count`, or the map has `limit`.
+    fn add_groups(&mut self, map: &mut PlacementMap, count: usize, limit: usize) {
+        let Self { workers, group_counts, replica_count } = self;
         for worker_index in 0..workers.len() {
             let mut shared_group_counts = vec![0_usize; workers.len()];
             while group_counts[worker_index] < count && map.groups.len() < limit {
                 let mut members = vec![worker_index];
-                while members.len() < replica_count {
+                while members.len() < *replica_count {
+                    let get_cost = |&index: &usize| {
+                        let zones = members.iter().map(|&member| workers[member].1);
+                        let peer_count = count_zone_peers(workers[index].1, zones);
+                        (peer_count, shared_group_counts[index], group_counts[index])
+                    };
                     let candidates = (0..workers.len()).filter(|index| !members.contains(index));
-                    members
-                        .extend(candidates.min_by_key(|&index| {
-                            (shared_group_counts[index], group_counts[index])
-                        }));
+                    members.extend(candidates.min_by_key(get_cost));
                 }
                 for &index in &members {
                     group_counts[index] += 1;
                     shared_group_counts[index] += 1;
                 }
-                map.add_group(members.iter().map(|&index| workers[index]).collect());
+                map.add_group(members.iter().map(|&index| workers[index].0).collect());
             }
         }
     }
 }
 
-/// The groups that are not moving and have only healthy members, listed under each member.
+/// The [writable](WorkerSet::is_writable) groups, listed under each member.
 pub(crate) struct WritableGroups<'a>(Vec<(NodeId, Vec<(GroupId, &'a Group)>)>);
 
 impl<'a> WritableGroups<'a> {
-    pub fn new(map: &'a PlacementMap, healthy_workers: &HashSet<NodeId>) -> Self {
+    pub fn new(map: &'a PlacementMap, healthy_workers: &WorkerSet) -> Self {
         let mut groups_by_member = BTreeMap::<_, Vec<_>>::new();
         for (&group_id, group) in
-            map.groups.iter().filter(|(_, group)| group.is_writable(healthy_workers))
+            map.groups.iter().filter(|(_, group)| healthy_workers.is_writable(group))
         {
             for member in &group.members {
                 groups_by_member

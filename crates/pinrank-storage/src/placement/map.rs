@@ -1,10 +1,12 @@
 //! The placement map: which workers hold the files of each group.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use pinrank_catalog::Revision;
+use pinrank_catalog::{Revision, Trailer, Zone};
 use pinrank_core::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
+
+use super::WorkerSet;
 
 /// Counts the changes of the placement map.
 pub(crate) type Epoch = u64;
@@ -14,6 +16,9 @@ pub(crate) struct WorkerRecord {
     /// The last known address.
     pub address: String,
     pub state: WorkerState,
+    /// The last known zone. It is stored in [`MapAttributes`].
+    #[serde(skip)]
+    pub zone: Option<Zone>,
 }
 
 /// The first two variants are encoded like the `is_draining` flag of release 0.1.0.
@@ -59,10 +64,6 @@ impl Group {
     /// Returns the workers that may keep the group's files: the members, then the joiners.
     pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().copied().chain(self.iter_joiners())
-    }
-
-    pub fn is_writable(&self, healthy_workers: &HashSet<NodeId>) -> bool {
-        self.target.is_none() && self.members.iter().all(|member| healthy_workers.contains(member))
     }
 
     pub fn has_holder(&self, node_id: NodeId) -> bool {
@@ -121,12 +122,27 @@ impl PlacementMap {
         self.workers.get(&node_id).is_some_and(|worker| worker.state == WorkerState::Discarded)
     }
 
-    /// Adds an online worker, or updates its address. A discarded worker that returns has its disk
+    pub fn get_zone(&self, node_id: &NodeId) -> Option<&Zone> {
+        self.workers.get(node_id)?.zone.as_ref()
+    }
+
+    /// Returns the workers for whose ID and zone `is_selected` is true.
+    pub fn select_workers(
+        &self,
+        replica_count: usize,
+        is_selected: impl Fn(&NodeId, Option<&Zone>) -> bool,
+    ) -> WorkerSet {
+        let workers = self.workers.iter().map(|(&id, worker)| (id, worker.zone.as_ref()));
+        WorkerSet::new(workers.filter(|(id, zone)| is_selected(id, *zone)), replica_count)
+    }
+
+    /// Adds an online worker, or updates its address and zone. A discarded worker that returns has its disk
     /// after all, and stays drained.
-    pub fn register_worker(&mut self, node_id: NodeId, address: &str) {
+    pub fn register_worker(&mut self, node_id: NodeId, address: &str, zone: Option<&Zone>) {
         let state =
             if self.is_draining(node_id) { WorkerState::Draining } else { WorkerState::Active };
-        self.workers.insert(node_id, WorkerRecord { address: address.to_owned(), state });
+        let record = WorkerRecord { address: address.to_owned(), state, zone: zone.cloned() };
+        self.workers.insert(node_id, record);
     }
 
     /// Adds an empty group of registered workers. Group IDs are never reused.
@@ -137,13 +153,10 @@ impl PlacementMap {
     }
 
     /// Returns the first writable group from a random ID on, usually without a scan of the map.
-    pub fn find_writable_group(
-        &self,
-        healthy_workers: &HashSet<NodeId>,
-    ) -> Option<(GroupId, Group)> {
+    pub fn find_writable_group(&self, healthy_workers: &WorkerSet) -> Option<(GroupId, Group)> {
         let start = GroupId(rand::random_range(0..=self.next_group_id));
         let mut groups = self.groups.range(start..).chain(self.groups.range(..start));
-        let (&group_id, group) = groups.find(|(_, group)| group.is_writable(healthy_workers))?;
+        let (&group_id, group) = groups.find(|(_, group)| healthy_workers.is_writable(group))?;
         Some((group_id, group.clone()))
     }
 
@@ -165,11 +178,25 @@ struct EncodedMap {
     workers: Vec<(NodeId, WorkerRecord)>,
     groups: Vec<(GroupId, Group<usize>)>,
     next_group_id: u32,
+    attributes: Trailer<MapAttributes>,
+}
+
+/// A node of 0.2.0 drops these when it changes the map, and a controller then adds them again.
+#[derive(Default, Serialize, Deserialize)]
+struct MapAttributes {
+    /// The indexes of each zone's workers.
+    zones: BTreeMap<Zone, Vec<usize>>,
 }
 
 impl From<PlacementMap> for EncodedMap {
     fn from(map: PlacementMap) -> Self {
         let workers = Vec::from_iter(map.workers);
+        let mut attributes = MapAttributes::default();
+        for (index, (_, worker)) in workers.iter().enumerate() {
+            if let Some(zone) = &worker.zone {
+                attributes.zones.entry(zone.clone()).or_default().push(index);
+            }
+        }
         let find_index = |member| workers.binary_search_by_key(&member, |worker| worker.0).ok();
         let groups = map.groups.into_iter().map(|(group_id, group)| {
             (group_id, group.convert_members(find_index).expect("every holder is registered"))
@@ -180,6 +207,7 @@ impl From<PlacementMap> for EncodedMap {
             groups: groups.collect(),
             workers,
             next_group_id: map.next_group_id,
+            attributes: Trailer(attributes),
         }
     }
 }
@@ -187,9 +215,15 @@ impl From<PlacementMap> for EncodedMap {
 impl TryFrom<EncodedMap> for PlacementMap {
     type Error = &'static str;
 
-    fn try_from(
-        EncodedMap { epoch, controller_address, workers, groups, next_group_id }: EncodedMap,
-    ) -> Result<Self, Self::Error> {
+    fn try_from(map: EncodedMap) -> Result<Self, Self::Error> {
+        let EncodedMap { epoch, controller_address, mut workers, groups, next_group_id, .. } = map;
+        for (zone, indexes) in map.attributes.0.zones {
+            for index in indexes {
+                let worker =
+                    workers.get_mut(index).ok_or("a zone's worker index is out of range")?;
+                worker.1.zone = Some(zone.clone());
+            }
+        }
         let find_worker = |index: usize| Some(workers.get(index)?.0);
         let groups = groups
             .into_iter()
@@ -218,7 +252,7 @@ mod tests {
         for (is_draining, state) in [(false, WorkerState::Active), (true, WorkerState::Draining)] {
             let record: WorkerRecord =
                 decode_value(&encode_value(&("host:1", is_draining))).unwrap();
-            assert_eq!(record, WorkerRecord { address: "host:1".into(), state });
+            assert_eq!(record, WorkerRecord { address: "host:1".into(), state, zone: None });
         }
     }
 }

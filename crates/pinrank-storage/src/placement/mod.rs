@@ -5,6 +5,7 @@ mod growth;
 mod locate;
 mod map;
 mod moves;
+mod spread;
 #[cfg(test)]
 mod tests;
 
@@ -12,14 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use drain::{cancel_drain, set_worker_state, start_drain};
-pub(crate) use growth::{WritableGroups, add_missing_groups};
-pub(crate) use locate::{choose_store_group, locate_group, locate_holders};
+pub(crate) use growth::{WritableGroups, add_missing_groups, add_writable_groups};
+pub(crate) use locate::{
+    choose_store_group, list_zone_workers, locate_group, locate_holders, locate_nearest,
+};
 pub(crate) use map::{Epoch, Group, PlacementMap, WorkerState};
 pub(crate) use moves::{MoveInputs, plan_moves};
 use pinrank_catalog::{
     Catalog, Compare, Mirror, Operation, Revision, Transaction, TransactionResult, encode_value,
 };
 use pinrank_core::{Error, Result};
+pub(crate) use spread::{WorkerSet, count_shared_pairs, count_zone_peers};
 use tokio::sync::watch;
 
 const PLACEMENT_KEY: &str = "storage/placement";

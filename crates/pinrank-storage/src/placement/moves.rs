@@ -1,4 +1,5 @@
-//! Decides which groups move: off lost and draining workers, and from large to small ones.
+//! Decides which groups move: off lost and draining workers, into the zones that they lack, and
+//! from large to small workers.
 //!
 //! Planning only sets a group's target. It cannot lose data, because the members stay
 //! responsible until the controller has seen the joiners catch up.
@@ -7,13 +8,20 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pinrank_core::{GroupId, NodeId};
 
-use super::{Group, PlacementMap};
+use super::spread::{ZoneIndex, count_shared_pairs, count_zone_peers};
+use super::{Epoch, Group, PlacementMap, WorkerSet};
 
 /// Rebalancing stops when every worker is within this fraction of the mean.
 const BALANCE_TOLERANCE: f64 = 0.1;
+/// A worker that is joining this many groups takes no further one for its zone. The workers of a
+/// zone start one after another, and the first would otherwise be given all of the zone's copies.
+const MAX_JOINED_GROUP_COUNT: usize = 4;
+/// The rebuild of a lost zone in other zones leaves one part in this many of each disk for writes.
+const HEADROOM_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct MoveInputs {
+    pub replica_count: usize,
     /// The size of each group's live files.
     pub group_bytes: HashMap<GroupId, u64>,
     /// The workers that can take groups, with the space that their unfinished repairs leave.
@@ -31,33 +39,79 @@ pub(crate) struct MoveInputs {
 }
 
 pub(crate) fn plan_moves(map: &mut PlacementMap, inputs: MoveInputs) {
-    let mut planner = Planner {
-        planned_bytes: inputs.available_bytes.keys().map(|&worker| (worker, 0)).collect(),
-        inputs,
-    };
-    for (&group_id, group) in &map.groups {
-        let bytes = planner.get_group_bytes(group_id);
-        for &member in group.get_planned_members() {
-            planner.planned_bytes.entry(member).and_modify(|planned| *planned += bytes);
-        }
-    }
+    let mut planner = Planner::new(map, inputs);
     planner.replace_leaving_workers(map);
+    planner.restore_spread(map);
     if let Some(threshold_bytes) = planner.inputs.rebalance_threshold_bytes {
-        planner.rebalance_workers(map, threshold_bytes);
+        planner.rebalance_zones(map, threshold_bytes);
+    }
+}
+
+/// A worker that can take groups.
+struct Destination {
+    id: NodeId,
+    zone: ZoneIndex,
+    /// What it will store when all moves have completed.
+    planned_bytes: u64,
+    available_bytes: u64,
+    is_full: bool,
+    /// The groups with files that it is joining.
+    joined_group_count: usize,
+    /// The size of the lost workers' groups that this plan gives it, if there are any.
+    rebuilt_bytes: Option<u64>,
+}
+
+impl Destination {
+    fn can_join(&self, group: &Group, bytes: u64) -> bool {
+        !self.is_full && self.available_bytes >= bytes && !group.has_holder(self.id)
+    }
+
+    fn has_headroom(&self, bytes: u64) -> bool {
+        let capacity_bytes = self.planned_bytes.saturating_add(self.available_bytes);
+        self.available_bytes.saturating_sub(bytes) >= capacity_bytes / HEADROOM_DIVISOR
+    }
+
+    fn count_peers(&self, zones: &[ZoneIndex]) -> usize {
+        count_zone_peers(self.zone, zones.iter().copied())
     }
 }
 
 struct Planner {
     inputs: MoveInputs,
-    /// What each worker that can take groups will store when all moves have completed.
-    planned_bytes: BTreeMap<NodeId, u64>,
+    epoch: Epoch,
+    /// All workers of the map.
+    workers: WorkerSet,
+    /// Sorted by ID.
+    destinations: Vec<Destination>,
 }
 
 impl Planner {
+    fn new(map: &PlacementMap, inputs: MoveInputs) -> Self {
+        let workers = map.select_workers(inputs.replica_count, |_, _| true);
+        let create_destination = |(&id, &available_bytes)| Destination {
+            id,
+            zone: workers.get_zone(&id),
+            planned_bytes: 0,
+            available_bytes,
+            is_full: inputs.full_workers.contains(&id),
+            joined_group_count: 0,
+            rebuilt_bytes: None,
+        };
+        let destinations = inputs.available_bytes.iter().map(create_destination).collect();
+        let mut planner = Self { inputs, epoch: map.epoch, workers, destinations };
+        for (&group_id, group) in &map.groups {
+            let bytes = planner.get_group_bytes(group_id);
+            for member in group.get_planned_members() {
+                let Some(destination) = planner.get_destination(*member) else { continue };
+                destination.planned_bytes += bytes;
+                destination.joined_group_count +=
+                    usize::from(bytes > 0 && !group.members.contains(member));
+            }
+        }
+        planner
+    }
+
     fn replace_leaving_workers(&mut self, map: &mut PlacementMap) {
-        // A rebuild ends when its busiest destination has finished. So it is spread evenly, even if
-        // one worker is much emptier than the others. Rebalancing fills that one later.
-        let mut rebuilt_bytes = HashMap::<NodeId, u64>::new();
         for (&group_id, group) in &mut map.groups {
             let bytes = self.get_group_bytes(group_id);
             for index in 0..group.members.len() {
@@ -70,67 +124,151 @@ impl Planner {
                 {
                     continue;
                 }
-                let candidates = self
-                    .planned_bytes
-                    .iter()
-                    .filter(|(worker, _)| self.can_join(**worker, group, bytes));
-                let is_rebuild = self.inputs.lost_workers.contains(&member);
-                let get_cost = |&(worker, &planned_bytes): &(&NodeId, &u64)| {
-                    (rebuilt_bytes.get(worker).copied().filter(|_| is_rebuild), planned_bytes)
-                };
-                let replacement = match candidates.min_by_key(get_cost) {
-                    Some((&worker, _)) if self.inputs.leaving_workers.contains(&member) => worker,
-                    _ => member,
-                };
-                if replacement != planned {
-                    if is_rebuild {
-                        *rebuilt_bytes.entry(replacement).or_default() += bytes;
-                    }
-                    self.replace_member(group, planned, replacement, bytes);
-                    group.epoch = map.epoch;
+                let replacement = self.choose_replacement(group, index, bytes).unwrap_or(member);
+                if replacement == planned {
+                    continue;
                 }
+                if self.inputs.lost_workers.contains(&member)
+                    && let Some(destination) = self.get_destination(replacement)
+                {
+                    *destination.rebuilt_bytes.get_or_insert(0) += bytes;
+                }
+                self.replace_member(group, planned, replacement, bytes);
             }
         }
     }
 
-    /// Repeatedly moves a group from the largest worker to the smallest.
-    fn rebalance_workers(&mut self, map: &mut PlacementMap, threshold_bytes: u64) {
-        let mut workers: Vec<_> = self.planned_bytes.keys().copied().collect();
-        let mean_bytes = self.planned_bytes.values().sum::<u64>() / workers.len().max(1) as u64;
+    /// Returns a worker for the member at `index`, if that one is leaving.
+    fn choose_replacement(&self, group: &Group, index: usize, bytes: u64) -> Option<NodeId> {
+        let member = self.inputs.leaving_workers.get(&group.members[index])?;
+        let is_rebuild = self.inputs.lost_workers.contains(member);
+        let zones = self.list_other_zones(group, index);
+        let peer_count = count_zone_peers(self.workers.get_zone(member), zones.iter().copied());
+        let candidates = self.destinations.iter().filter(|worker| {
+            worker.can_join(group, bytes)
+                && (!is_rebuild
+                    || worker.count_peers(&zones) <= peer_count
+                    || worker.has_headroom(bytes))
+        });
+        // A rebuild ends when its busiest destination has finished. So it is spread evenly, even if
+        // one worker is much emptier than the others. Rebalancing fills that one later.
+        let get_cost = |worker: &&Destination| {
+            let rebuilt_bytes = worker.rebuilt_bytes.filter(|_| is_rebuild);
+            (worker.count_peers(&zones), rebuilt_bytes, worker.planned_bytes)
+        };
+        candidates.min_by_key(get_cost).map(|worker| worker.id)
+    }
+
+    /// Moves members that share a zone to zones with fewer of the group's copies. A worker without a
+    /// zone takes none, because it may be about to get the same one.
+    fn restore_spread(&mut self, map: &mut PlacementMap) {
+        let is_destination = |id: &NodeId| {
+            self.inputs.available_bytes.contains_key(id) && !self.inputs.full_workers.contains(id)
+        };
+        let min_pair_count = map
+            .select_workers(self.inputs.replica_count, |id, zone| {
+                zone.is_some() && is_destination(id)
+            })
+            .min_pair_count;
+        for (&group_id, group) in &mut map.groups {
+            loop {
+                let zones = group.get_planned_members().iter().map(|id| self.workers.get_zone(id));
+                if count_shared_pairs(zones) <= min_pair_count {
+                    break;
+                }
+                let bytes = self.get_group_bytes(group_id);
+                let Some((source, destination)) = self.find_spreading_move(group, bytes) else {
+                    break;
+                };
+                self.replace_member(group, source, destination, bytes);
+            }
+        }
+    }
+
+    /// Returns a planned member, and a replacement that shares its zone with fewer of the others.
+    /// It prefers to cancel a move whose member has returned, and then the largest source.
+    fn find_spreading_move(&self, group: &Group, bytes: u64) -> Option<(NodeId, NodeId)> {
+        let find_move = |(index, &source): (usize, &NodeId)| {
+            let zones = self.list_other_zones(group, index);
+            let peer_count =
+                count_zone_peers(self.workers.get_zone(&source), zones.iter().copied());
+            let is_better = |worker: &&Destination| worker.count_peers(&zones) < peer_count;
+            let get_worker = |id| Some(&self.destinations[self.find_index(id)?]);
+            // A joiner is replaced only by its member: it may have the only copy of a file.
+            if source != group.members[index] {
+                let member = get_worker(group.members[index]).filter(is_better)?;
+                return Some((u64::MAX, source, member.id));
+            }
+            let candidates = self.destinations.iter().filter(|worker| {
+                (bytes == 0 || worker.joined_group_count < MAX_JOINED_GROUP_COUNT)
+                    && worker.zone.is_some()
+                    && is_better(worker)
+                    && worker.can_join(group, bytes)
+            });
+            let destination = candidates
+                .min_by_key(|worker| (worker.count_peers(&zones), worker.planned_bytes))?;
+            let source_bytes =
+                get_worker(source).map_or(u64::MAX - 1, |worker| worker.planned_bytes);
+            Some((source_bytes, source, destination.id))
+        };
+        let moves = group.get_planned_members().iter().enumerate().filter_map(find_move);
+        moves.max().map(|(_, source, destination)| (source, destination))
+    }
+
+    /// Balances each zone, and then all workers as far as the spread allows. With a zone for each
+    /// replica, every zone stores all files, whatever its size.
+    fn rebalance_zones(&mut self, map: &mut PlacementMap, threshold_bytes: u64) {
+        let groups_by_holder = map.index_groups_by_holder();
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        for (index, worker) in self.destinations.iter().enumerate() {
+            worker.zone.iter().for_each(|&zone| zones.entry(zone).or_default().push(index));
+        }
+        for indexes in zones.into_values().chain([Vec::from_iter(0..self.destinations.len())]) {
+            self.rebalance_workers(map, &groups_by_holder, indexes, threshold_bytes);
+        }
+    }
+
+    /// Repeatedly moves a group from the largest of the destinations at `indexes` to the smallest.
+    fn rebalance_workers(
+        &mut self,
+        map: &mut PlacementMap,
+        groups_by_holder: &HashMap<NodeId, Vec<GroupId>>,
+        mut indexes: Vec<usize>,
+        threshold_bytes: u64,
+    ) {
+        let byte_count: u64 = indexes.iter().map(|&i| self.destinations[i].planned_bytes).sum();
+        let mean_bytes = byte_count / indexes.len().max(1) as u64;
         let tolerance_bytes = (mean_bytes as f64 * BALANCE_TOLERANCE) as u64;
         loop {
-            workers.sort_by_cached_key(|worker| self.planned_bytes[worker]);
-            let [smallest, .., largest] = workers[..] else { return };
-            let (min_bytes, max_bytes) =
-                (self.planned_bytes[&smallest], self.planned_bytes[&largest]);
-            let (deficit, excess) =
-                (mean_bytes.saturating_sub(min_bytes), max_bytes.saturating_sub(mean_bytes));
-            let difference = max_bytes - min_bytes;
+            indexes.sort_by_key(|&index| self.destinations[index].planned_bytes);
+            let [first, .., last] = indexes[..] else { return };
+            let (smallest, largest) = (&self.destinations[first], &self.destinations[last]);
+            let deficit = mean_bytes.saturating_sub(smallest.planned_bytes);
+            let excess = largest.planned_bytes.saturating_sub(mean_bytes);
+            let difference = largest.planned_bytes - smallest.planned_bytes;
             if difference < threshold_bytes || deficit.max(excess) <= tolerance_bytes {
                 return;
             }
-            // A group of more than 3/4 of the difference would mostly swap the two workers' roles.
-            let candidates = map
-                .groups
-                .iter_mut()
-                .filter(|(_, group)| {
-                    group.members.contains(&largest)
-                        && group.get_planned_members().contains(&largest)
-                })
-                .map(|(&group_id, group)| (self.get_group_bytes(group_id), group))
-                .filter(|(bytes, group)| {
-                    (1..=difference / 4 * 3).contains(bytes)
-                        && self.can_join(smallest, group, *bytes)
-                });
+            let measure_candidate = |&group_id: &GroupId| {
+                let (group, bytes) = (&map.groups[&group_id], self.get_group_bytes(group_id));
+                let index = group.get_planned_members().iter().position(|&id| id == largest.id)?;
+                let zones = self.list_other_zones(group, index);
+                // A group of more than 3/4 of the difference would mostly swap the workers' roles.
+                let is_movable = group.members.contains(&largest.id)
+                    && (1..=difference / 4 * 3).contains(&bytes)
+                    && smallest.can_join(group, bytes)
+                    && smallest.count_peers(&zones) <= largest.count_peers(&zones);
+                is_movable.then_some((bytes, group_id))
+            };
+            let group_ids = groups_by_holder.get(&largest.id).into_iter().flatten();
+            let candidates = group_ids.filter_map(measure_candidate);
             match candidates.min_by_key(|(bytes, _)| bytes.abs_diff(difference / 2)) {
-                Some((bytes, group)) => {
-                    self.replace_member(group, largest, smallest, bytes);
-                    group.epoch = map.epoch;
+                Some((bytes, group_id)) => {
+                    let group = map.groups.get_mut(&group_id).expect("the index is of this map");
+                    self.replace_member(group, largest.id, smallest.id, bytes);
                 }
-                None if self.inputs.available_bytes[&smallest] < difference => {
-                    workers.retain(|&worker| worker != smallest)
-                }
-                None => workers.retain(|&worker| worker != largest),
+                None if smallest.available_bytes < difference => drop(indexes.remove(0)),
+                None => drop(indexes.pop()),
             }
         }
     }
@@ -139,10 +277,19 @@ impl Planner {
         self.inputs.group_bytes.get(&group_id).copied().unwrap_or(0)
     }
 
-    fn can_join(&self, worker: NodeId, group: &Group, bytes: u64) -> bool {
-        !group.has_holder(worker)
-            && !self.inputs.full_workers.contains(&worker)
-            && self.inputs.available_bytes[&worker] >= bytes
+    fn find_index(&self, worker: NodeId) -> Option<usize> {
+        self.destinations.binary_search_by_key(&worker, |destination| destination.id).ok()
+    }
+
+    fn get_destination(&mut self, worker: NodeId) -> Option<&mut Destination> {
+        self.find_index(worker).map(|index| &mut self.destinations[index])
+    }
+
+    /// Returns the zones of the planned members, except for the one at `index`.
+    fn list_other_zones(&self, group: &Group, index: usize) -> Vec<ZoneIndex> {
+        let members = group.get_planned_members();
+        let others = members[..index].iter().chain(&members[index + 1..]);
+        others.map(|member| self.workers.get_zone(member)).collect()
     }
 
     /// Replaces the planned member `source` of a group of `bytes` with `destination`.
@@ -154,11 +301,15 @@ impl Planner {
         bytes: u64,
     ) {
         group.plan_replacement(source, destination);
-        self.planned_bytes.entry(source).and_modify(|planned| *planned -= bytes);
-        self.planned_bytes.entry(destination).and_modify(|planned| *planned += bytes);
-        self.inputs
-            .available_bytes
-            .entry(destination)
-            .and_modify(|available| *available = available.saturating_sub(bytes));
+        group.epoch = self.epoch;
+        if let Some(source) = self.get_destination(source) {
+            source.planned_bytes -= bytes;
+        }
+        if let Some(worker) = self.get_destination(destination) {
+            worker.planned_bytes += bytes;
+            worker.available_bytes = worker.available_bytes.saturating_sub(bytes);
+            worker.joined_group_count +=
+                usize::from(bytes > 0 && !group.members.contains(&destination));
+        }
     }
 }

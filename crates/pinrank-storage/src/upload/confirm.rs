@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use pinrank_catalog::NodeInfo;
 use pinrank_core::{Error, FileId, FileRef, GroupId, NodeId, Result};
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::zone_failure::detect_failed_zones;
 use crate::UploadTicket;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
-use crate::placement::{Group, PlacementMap};
+use crate::placement::{Group, PlacementMap, count_zone_peers};
 use crate::protocol::ConfirmFiles;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
@@ -189,6 +190,7 @@ async fn replace_workers(
     files: &[FileRef],
     lost_workers: &HashSet<NodeId>,
 ) -> Result<()> {
+    detect_failed_zones(context, lost_workers).await;
     let group_ids = BTreeSet::from_iter(files.iter().map(|file| file.group));
     let edit = |map: &mut PlacementMap| {
         for &group_id in &group_ids {
@@ -199,7 +201,8 @@ async fn replace_workers(
     context.placement.update_map(edit).await
 }
 
-/// Replaces each planned member that is in `lost_workers`, if another worker is healthy.
+/// Replaces each planned member that is in `lost_workers`, if another worker is healthy. It prefers
+/// the zones with the fewest of the group's copies.
 fn start_move(
     context: &Context,
     map: &mut PlacementMap,
@@ -218,8 +221,13 @@ fn start_move(
                 && !map.is_draining(node.id)
                 && !context.rpc_client.is_suspect(&node.address)
         });
-        let Some(replacement) = candidates.choose(&mut rand::rng()) else { break };
-        map.register_worker(replacement.id, &replacement.address);
+        let others = group.get_planned_members().iter().filter(|&&other| other != member);
+        let zones = Vec::from_iter(others.map(|other| map.get_zone(other)));
+        let get_cost = |node: &&NodeInfo| {
+            (count_zone_peers(node.zone.as_ref(), zones.iter().copied()), rand::random::<u32>())
+        };
+        let Some(replacement) = candidates.min_by_key(get_cost) else { break };
+        map.register_worker(replacement.id, &replacement.address, replacement.zone.as_ref());
         group.plan_replacement(member, replacement.id);
         group.epoch = map.epoch;
     }

@@ -5,6 +5,7 @@ mod interrupted;
 mod record;
 mod replicate;
 mod select;
+mod zone_failure;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::{GroupId, NodeId, Result};
-use rand::seq::IndexedRandom;
 
+use super::zone_failure::detect_failed_zones;
 use crate::context::Context;
-use crate::placement::{Group, PlacementMap, WritableGroups};
+use crate::placement::{Group, PlacementMap, WorkerSet, WritableGroups, add_writable_groups};
 use crate::protocol::{GetUsage, SMALL_FILE_BYTES};
 
 /// A large file goes to the emptiest of this many groups. See journal/placement-groups.md.
@@ -31,57 +31,81 @@ pub(super) async fn select_group(
     length: u64,
     avoided_workers: &HashSet<NodeId>,
 ) -> Result<Option<(GroupId, Group)>> {
+    detect_failed_zones(context, avoided_workers).await;
+    loop {
+        let mut candidates = list_candidates(context, length, avoided_workers).await?;
+        if candidates.len() <= 1 {
+            return Ok(candidates.pop());
+        }
+        let stored_bytes = probe_members(context, length, &candidates).await;
+        let Some((group_id, group)) =
+            select_emptiest_group(context, length, candidates, &stored_bytes)
+        else {
+            return Ok(None);
+        };
+        let members = group.members.iter().copied();
+        let failed_members = members.filter(|member| !stored_bytes.contains_key(member)).collect();
+        if !detect_failed_zones(context, &failed_members).await {
+            return Ok(Some((group_id, group)));
+        }
+    }
+}
+
+async fn list_candidates(
+    context: &Context,
+    length: u64,
+    avoided_workers: &HashSet<NodeId>,
+) -> Result<Vec<(GroupId, Group)>> {
     let (nodes, map) = (context.get_nodes(), context.placement.get_map());
     let (suspects, mut workers): (Vec<&NodeInfo>, Vec<_>) = nodes
         .iter()
-        .filter(|node| {
-            node.roles.fetch && !avoided_workers.contains(&node.id) && !map.is_draining(node.id)
-        })
+        .filter(|node| node.roles.fetch && !avoided_workers.contains(&node.id))
+        .filter(|node| !map.is_draining(node.id))
         .partition(|node| context.rpc_client.is_suspect(&node.address));
     if workers.len() < context.replica_count {
         workers.extend(suspects);
     }
     if workers.len() < context.replica_count {
-        return Ok(None);
+        return Ok(Vec::new());
     }
-    let worker_ids = workers.iter().map(|node| node.id).collect();
+    // A drain may begin after `workers` was computed.
+    let select_workers = |map: &PlacementMap| {
+        let workers = workers.iter().copied().filter(|node| !map.is_draining(node.id));
+        WorkerSet::from_nodes(workers, context.replica_count)
+    };
     let sample_groups = |map: &PlacementMap| {
+        let workers = select_workers(map);
         if length <= SMALL_FILE_BYTES {
-            return Vec::from_iter(map.find_writable_group(&worker_ids));
+            return Vec::from_iter(map.find_writable_group(&workers));
         }
-        let (groups, rng) = (WritableGroups::new(map, &worker_ids), &mut rand::rng());
+        let (groups, rng) = (WritableGroups::new(map, &workers), &mut rand::rng());
         let local_groups = groups.sample_member_groups(context.node_id, LOCAL_CANDIDATE_COUNT, rng);
         [groups.sample_groups(CANDIDATE_COUNT, rng), local_groups].concat()
     };
-    let mut candidates = sample_groups(&map);
-    if candidates.is_empty() {
-        // The writer adds the group itself, so that writes do not depend on the controller.
-        let add_group = |map: &mut PlacementMap| {
-            // A drain may have begun since `workers` was computed.
-            let workers = Vec::from_iter(workers.iter().filter(|node| !map.is_draining(node.id)));
-            if workers.len() >= context.replica_count && sample_groups(map).is_empty() {
-                let members: Vec<_> =
-                    workers.choose_multiple(&mut rand::rng(), context.replica_count).collect();
-                members.iter().for_each(|node| map.register_worker(node.id, &node.address));
-                map.add_group(members.iter().map(|node| node.id).collect());
+    let candidates = sample_groups(&map);
+    if !candidates.is_empty() {
+        return Ok(candidates);
+    }
+    // The writer adds the groups itself, so that writes do not depend on the controller.
+    let add_groups = |map: &mut PlacementMap| {
+        if sample_groups(map).is_empty() {
+            for node in &workers {
+                map.register_worker(node.id, &node.address, node.zone.as_ref());
             }
-            Ok(())
-        };
-        context.placement.update_map(add_group).await?;
-        candidates = sample_groups(&context.placement.get_map());
-    }
-    if candidates.len() <= 1 {
-        return Ok(candidates.pop());
-    }
-    Ok(select_emptiest_group(context, length, candidates).await)
+            add_writable_groups(map, &select_workers(map), &mut rand::rng());
+        }
+        Ok(())
+    };
+    context.placement.update_map(add_groups).await?;
+    Ok(sample_groups(&context.placement.get_map()))
 }
 
-/// Asks the members for their usage. A member that is silent or full makes its group the last choice.
-async fn select_emptiest_group(
+/// Returns the stored bytes of the members that answer and have space for `length` more.
+async fn probe_members(
     context: &Context,
     length: u64,
-    candidates: Vec<(GroupId, Group)>,
-) -> Option<(GroupId, Group)> {
+    candidates: &[(GroupId, Group)],
+) -> HashMap<NodeId, u64> {
     let members: HashSet<NodeId> =
         candidates.iter().flat_map(|(_, group)| &group.members).copied().collect();
     let probes = members.into_iter().map(|member| async move {
@@ -92,7 +116,16 @@ async fn select_emptiest_group(
             .ok()?;
         (usage.available_bytes >= length).then_some((member, usage.stored_bytes))
     });
-    let stored_bytes: HashMap<_, _> = join_all(probes).await.into_iter().flatten().collect();
+    join_all(probes).await.into_iter().flatten().collect()
+}
+
+/// A member that is silent or full makes its group the last choice.
+fn select_emptiest_group(
+    context: &Context,
+    length: u64,
+    candidates: Vec<(GroupId, Group)>,
+    stored_bytes: &HashMap<NodeId, u64>,
+) -> Option<(GroupId, Group)> {
     let get_bytes = |member: &NodeId| u128::from(*stored_bytes.get(member).unwrap_or(&u64::MAX));
     candidates.into_iter().min_by_key(|(_, group)| {
         let byte_count: u128 = group.members.iter().map(get_bytes).sum();

@@ -16,3 +16,4 @@ mod reconstruction;
 mod replication;
 mod scale;
 mod simulation;
+mod zones;

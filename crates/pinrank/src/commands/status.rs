@@ -26,7 +26,7 @@ const FAILING_EXIT_STATUS: u8 = 4;
 
 #[derive(Args)]
 pub struct StatusCommand {
-    /// First wait until every file has all its replicas, no worker is draining and every etcd member
+    /// First wait until every file has all its replicas, spread over the zones, no worker is draining and every etcd member
     /// votes. The exit status then ignores the state
     #[arg(long)]
     wait_replicated: bool,
@@ -179,6 +179,7 @@ fn summarize_node(node: &Value, silent_state: &str) -> Value {
     json!({
         "node_id": node["id"],
         "address": node["address"],
+        "zone": node["zone"],
         "roles": Vec::from_iter(roles.filter(|(_, has_role)| **has_role == true).map(|(role, _)| role)),
         "state": state,
         "segments": status["search"]["loaded_segment_count"],

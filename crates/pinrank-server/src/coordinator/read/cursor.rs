@@ -174,6 +174,7 @@ impl Cursor {
             blob_columns: blob_columns.map(|(index, _)| index).collect(),
             session: None,
             blob_grant: None,
+            zone_workers: Vec::new(),
         };
         let max_first_row_count =
             if columns.len() == 1 { FIRST_ID_BLOCK_ROW_COUNT } else { FIRST_BLOCK_ROW_COUNT };

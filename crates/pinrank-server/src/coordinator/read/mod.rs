@@ -204,7 +204,11 @@ impl Coordinator {
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock, SessionGuard)> {
         caller.check_table(&open.request.table)?;
-        observe_request("read", self.open_cursor(caller, open, policy)).await
+        let zone = open.zone.as_deref().map(str::parse).transpose()?;
+        let (mut header, block, guard) =
+            observe_request("read", self.open_cursor(caller, open, policy)).await?;
+        header.zone_workers = plan::list_zone_workers(&self.context, zone, &header, &block);
+        Ok((header, block, guard))
     }
 
     /// Returns the first rows of a result, with stored blob handles that the pin keeps readable.
@@ -240,7 +244,7 @@ impl Coordinator {
     async fn open_cursor(
         &self,
         caller: &Caller,
-        OpenRead { request, is_server_held, max_unleased_bytes }: OpenRead,
+        OpenRead { request, is_server_held, max_unleased_bytes, .. }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock, SessionGuard)> {
         let search_size = request.query_count().zip(request.k);

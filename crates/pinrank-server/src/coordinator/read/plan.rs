@@ -1,12 +1,14 @@
 //! Turns stored blob handles into what an assembler needs to fetch the blobs itself.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::SchemaBuilder;
+use pinrank_catalog::Zone;
 use pinrank_core::blocking::run_bulk_computation;
 use pinrank_core::{BlobHandle, LeaseId, Result};
-use pinrank_rpc::plan::{Locations, PlanBlock, SignedHandle};
+use pinrank_rpc::plan::{Locations, PlanBlock, ReadHeader, SignedHandle};
 
 use crate::context::NodeContext;
 
@@ -34,6 +36,22 @@ pub(super) async fn create_plan_block(
         }
     }
     Ok(block)
+}
+
+/// Returns [`ReadHeader::zone_workers`]. A result of one block names only the workers that it uses.
+pub(super) fn list_zone_workers(
+    context: &NodeContext,
+    zone: Option<Zone>,
+    header: &ReadHeader,
+    first_block: &PlanBlock,
+) -> Vec<String> {
+    let Some(zone) = zone.filter(|_| !header.blob_columns.is_empty()) else { return Vec::new() };
+    let mut addresses = context.tables.storage().list_zone_workers(&zone);
+    if header.session.is_none() {
+        let used_addresses: HashSet<_> = first_block.locations.values().flatten().collect();
+        addresses.retain(|address| used_addresses.contains(address));
+    }
+    addresses
 }
 
 pub(super) fn count_blob_bytes(rows: &RecordBatch, blob_columns: &[usize]) -> u64 {

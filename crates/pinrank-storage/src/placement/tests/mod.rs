@@ -1,3 +1,5 @@
+mod zones;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pinrank_catalog::decode_value;
@@ -19,10 +21,14 @@ fn grow_map(
     while map.workers.len() < worker_count {
         map = map.create_successor();
         for _ in 0..batch_size {
-            map.register_worker(NodeId(rng.random()), &format!("node{}:7400", map.workers.len()));
+            map.register_worker(
+                NodeId(rng.random()),
+                &format!("node{}:7400", map.workers.len()),
+                None,
+            );
         }
-        let workers = map.workers.keys().copied().collect();
-        add_missing_groups(&mut map, workers, replica_count, rng);
+        let workers = map.select_workers(replica_count, |_, _| true);
+        add_missing_groups(&mut map, &workers, rng);
     }
     map
 }
@@ -50,7 +56,7 @@ fn compute_imbalance(worker_bytes: &BTreeMap<NodeId, u64>) -> f64 {
 fn simulate_bulk_load(batch_size: usize, candidate_count: usize) -> f64 {
     let mut rng = StdRng::seed_from_u64(1);
     let map = grow_map(400, batch_size, 2, &mut rng);
-    let workers = map.workers.keys().copied().collect();
+    let workers = map.select_workers(2, |_, _| true);
     let mut pack_counts = sum_worker_bytes(&map, &HashMap::new());
     let writable_groups = WritableGroups::new(&map, &workers);
     for _ in 0..400 * 128 {
@@ -65,6 +71,7 @@ fn simulate_bulk_load(batch_size: usize, candidate_count: usize) -> f64 {
 
 fn create_inputs(map: &PlacementMap, rng: &mut StdRng) -> MoveInputs {
     MoveInputs {
+        replica_count: map.groups.values().next().map_or(0, |group| group.members.len()),
         group_bytes: map
             .groups
             .keys()
@@ -129,7 +136,7 @@ fn lost_worker_is_rebuilt_from_and_onto_all_workers_that_the_map_allows() {
             grow_map(worker_count, worker_count, replica_count, &mut rng).create_successor();
         let lost_worker = *map.workers.keys().next().unwrap();
         // The emptiest worker must not take more than its share.
-        map.register_worker(NodeId(rng.random()), "empty");
+        map.register_worker(NodeId(rng.random()), "empty", None);
         let mut inputs = create_inputs(&map, &mut rng);
         inputs.available_bytes.remove(&lost_worker);
         inputs.leaving_workers.insert(lost_worker);
@@ -150,7 +157,7 @@ fn rebalancing_converges_and_is_cancelled_for_a_full_joiner() {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut map = grow_map(12, 4, 3, &mut rng);
         let new_workers: HashSet<_> = (0..4).map(|_| NodeId(rng.random())).collect();
-        new_workers.iter().for_each(|&worker| map.register_worker(worker, "new"));
+        new_workers.iter().for_each(|&worker| map.register_worker(worker, "new", None));
         let get_inputs = |map: &PlacementMap| MoveInputs {
             rebalance_threshold_bytes: Some(1),
             ..create_inputs(map, &mut rng.clone())
