@@ -12,7 +12,7 @@ CAS. All unfinished erasures of a table share each purge and collection.
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| What is purged | Only the segments and packs of the IDs; or all deleted rows | All. A replaced image stays in its pack after compaction has dropped its row, and nothing links those bytes to the ID any more |
+| What is purged | Only the segments and packs of the IDs; or all deleted rows | At first all, because nothing linked a replaced image to its ID once compaction had dropped the row. [Now only those of the IDs](targeted-erasure.md) |
 | Retention | Commit empty versions; wait for `seconds`; or raise the floor | Raise the floor to the last version that removed a segment. An erasure outranks a default, but not a lease or a tag, which someone chose |
 | Older tags | Search each for the IDs | Rejected, for the first row's reason. Any tag from before the purge blocks, by name |
 | Open uploads | All, as `gc` reports them | Only those from before the step. Under a steady load there is always one |

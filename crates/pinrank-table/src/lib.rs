@@ -4,6 +4,7 @@ mod blocklist;
 mod commit;
 mod compaction;
 mod display;
+mod dropped_blobs;
 mod fingerprint;
 mod gc;
 mod ingest;
@@ -30,6 +31,7 @@ pub use commit::{
     LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,
     WriterContext,
 };
+pub use dropped_blobs::{DroppedBlobEdit, DroppedBlobIndex};
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
 pub use keys::validate_name;
 pub use lease::{

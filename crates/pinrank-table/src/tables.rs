@@ -11,11 +11,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::blocklist::{BlocklistFileCache, DroppedRecord};
 use crate::commit::mark_outcome_unknown;
+use crate::compaction::ConfinedFiles;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::ingest::UploadBudget;
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
+use crate::segment::PackFilterCache;
 use crate::shared_read::SharedReader;
 use crate::snapshot::OpenTables;
 use crate::{PatchFiles, Snapshot, TableSelector};
@@ -50,6 +52,8 @@ pub(crate) struct TablesInner {
     pub range_leases: RangeLeases,
     pub lease_cache: LeaseCache,
     pub collectors: Collectors,
+    pub pack_filters: PackFilterCache,
+    pub confined_files: ConfinedFiles,
     pub dropped_table_runs: SharedRuns<Result<()>>,
     pub live_files: tokio::sync::Mutex<LiveFileCache>,
 }
@@ -91,6 +95,8 @@ impl Tables {
             range_leases: RangeLeases::default(),
             lease_cache: LeaseCache::new(),
             collectors: Collectors::new(),
+            pack_filters: PackFilterCache::new(),
+            confined_files: ConfinedFiles::new(),
             dropped_table_runs: SharedRuns::default(),
             live_files: tokio::sync::Mutex::default(),
         };

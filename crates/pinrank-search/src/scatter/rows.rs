@@ -40,7 +40,17 @@ impl RowSource for SearchCluster {
             RowSelector::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => TrafficClass::Lookup,
             _ => TrafficClass::BulkScan,
         };
-        self.match_rows(snapshot, segments, selector, traffic_class).await
+        self.match_live_rows(snapshot, segments, selector, traffic_class).await
+    }
+
+    async fn find_stored_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        ids: &[i64],
+    ) -> Result<Vec<RoaringBitmap>> {
+        let selector = RowSelector::Ids(ids.to_vec());
+        self.match_rows(snapshot, segments, &selector, TrafficClass::BulkScan).await
     }
 
     async fn find_written_rows(
@@ -52,7 +62,7 @@ impl RowSource for SearchCluster {
         let is_short = predicate.len() <= MAX_SHARED_PREDICATE_BYTES;
         let traffic_class =
             if is_short { TrafficClass::WritePredicate } else { TrafficClass::BulkScan };
-        self.match_rows(
+        self.match_live_rows(
             snapshot,
             segments,
             &RowSelector::Predicate(predicate.to_owned()),
@@ -180,6 +190,23 @@ impl SearchCluster {
         (blob_bytes / snapshot.summary.row_count.max(1)) as usize
     }
 
+    async fn match_live_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        selector: &RowSelector,
+        traffic_class: TrafficClass,
+    ) -> Result<Vec<RoaringBitmap>> {
+        let mut matches = self.match_rows(snapshot, segments, selector, traffic_class).await?;
+        for (segment, positions) in segments.iter().zip(&mut matches) {
+            if !positions.is_empty() {
+                *positions -= &*snapshot.get_segment(segment.file.id)?.deleted;
+            }
+        }
+        Ok(matches)
+    }
+
+    /// The matches include deleted rows.
     async fn match_rows(
         &self,
         snapshot: &Snapshot,
@@ -214,8 +241,7 @@ impl SearchCluster {
             for (index, positions) in
                 list_segment_indexes(shards, &reply.shard_indexes).zip(reply.output)
             {
-                matches[output_indexes[&index]] =
-                    positions - &*snapshot.segments[index as usize].deleted;
+                matches[output_indexes[&index]] = positions;
             }
         }
         Ok(matches)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::Stream;
-use pinrank_catalog::{Compare, Transaction};
+use pinrank_catalog::{Compare, FormatLevel, Transaction};
 use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 
@@ -21,7 +21,7 @@ use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, stage_rows};
 use crate::keys::format_head_key;
 use crate::patch::ValueKey;
-use crate::{LogEntry, Tables};
+use crate::{DroppedBlobEdit, LogEntry, Tables};
 
 impl TableWriter {
     /// Creates table `name`, with the rows of `batches` as version 1. The attempts that share a
@@ -79,10 +79,12 @@ impl TableWriter {
         }
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
         let value_key = ValueKey::generate(&upload).await?;
+        let has_index = tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3;
         let mut entry = LogEntry {
             schema: Some(schema),
             added_segments: staged.iter().map(|staged| staged.segment).collect(),
             value_key: Some(value_key.file),
+            dropped_blobs: has_index.then(DroppedBlobEdit::for_new_table),
             ..LogEntry::new("create")
         };
         let preloader = &*self.context.preloader;

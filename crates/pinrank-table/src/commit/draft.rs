@@ -49,6 +49,7 @@ impl Draft {
     ///
     /// It also removes the segments of the base that lose their last live row. A new segment without
     /// live rows stays until it is compacted, because garbage collection finds files through the log.
+    /// So does one whose dropped blobs must be recorded.
     pub fn create_entry(&self, write_count: u32) -> Option<LogEntry> {
         if self.operations.is_empty() {
             return None;
@@ -58,9 +59,16 @@ impl Draft {
         entry.write_count = write_count;
         entry.schema = (base.schema != current.schema).then(|| current.schema.clone());
         for (old, new) in base.diff_segments(current) {
-            let new = new.filter(|new| old.is_none() || new.count_live_rows() > 0);
+            let new = new.filter(|new| {
+                old.is_none()
+                    || new.count_live_rows() > 0
+                    || current.dropped_blobs.needs_compaction(new)
+            });
             entry.change_segment(old.map(|old| &**old), new.map(|new| &**new));
         }
+        let removes_segments = !entry.removed_segments.is_empty();
+        entry.dropped_blobs =
+            base.dropped_blobs.create_edit(&current.dropped_blobs, removes_segments);
         entry.blocklist_edits.clone_from(&self.blocklist_edits);
         entry.value_key = current.value_key.filter(|&file| base.value_key != Some(file));
         Some(entry)

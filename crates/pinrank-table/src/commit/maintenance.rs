@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use pinrank_core::{Result, TableId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableWriter;
 use super::idempotency::fingerprint_keys::KEY_REFRESH_INTERVAL;
 use super::idempotency::request_log::delete_expired_records;
-use crate::compaction::Policy;
+use crate::compaction::{PackScan, Policy};
 
 /// The least time between two runs of any task.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -122,7 +122,7 @@ impl TableWriter {
             tokio::join!(
                 writer.repeat_compaction(&name, Policy::SmallSegments, changes.clone()),
                 writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
-                writer.repeat_compaction(&name, Policy::SparsePacks, changes.clone()),
+                writer.repeat_pack_compaction(&name, changes.clone()),
                 writer.repeat_metadata_compaction(&name, changes.clone()),
                 writer.repeat_checkpoints(&name, changes),
                 writer.repeat_collection(&name),
@@ -138,17 +138,23 @@ impl TableWriter {
         mut changes: watch::Receiver<u64>,
     ) {
         while changes.changed().await.is_ok() {
-            let start_time = Instant::now();
             if log_failure("compaction", Some(name), self.run_compaction(name.into(), policy).await)
                 .is_none()
             {
                 changes.mark_changed();
                 sleep(POLL_INTERVAL).await;
             }
-            if policy == Policy::SparsePacks {
-                // It reads every pack list, so it runs less often on a larger table.
-                sleep(PACK_SCAN_INTERVAL.max(20 * start_time.elapsed())).await;
+        }
+    }
+
+    async fn repeat_pack_compaction(&self, name: &str, mut changes: watch::Receiver<u64>) {
+        let mut scan = PackScan::default();
+        while changes.changed().await.is_ok() {
+            let outcome = self.compact_sparse_packs(name.into(), &mut scan).await;
+            if log_failure("compaction of packs", Some(name), outcome).is_none() {
+                changes.mark_changed();
             }
+            sleep(PACK_SCAN_INTERVAL).await;
         }
     }
 

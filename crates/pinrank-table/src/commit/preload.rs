@@ -230,7 +230,9 @@ impl TableWriter {
         let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.apply(entry)?);
         let preload = async move { preloader.preload_patch_files(&snapshot, &files).await };
         let limit = match mutation {
-            Mutation::Compact { .. } | Mutation::CompactPatches { .. } => MAX_PATCH_TIMEOUT,
+            Mutation::Compact { .. } | Mutation::CompactPatches { .. } | Mutation::Purge(_) => {
+                MAX_PATCH_TIMEOUT
+            }
             _ => MIN_PATCH_TIMEOUT + Duration::from_millis(byte_count / PATCH_BYTES_PER_MS),
         };
         let preload =

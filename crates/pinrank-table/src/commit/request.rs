@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use super::idempotency::request_log::{RequestId, RequestKey};
 use crate::TableSelector;
+use crate::compaction::PurgeStep;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
 
@@ -126,6 +127,7 @@ pub(crate) enum Mutation {
     },
     /// Has later writes encrypt their inline values with a new key.
     ReplaceValueKey,
+    Purge(PurgeStep),
 }
 
 /// How a write is scheduled.
@@ -156,7 +158,8 @@ impl Mutation {
             Self::Compact { .. }
             | Self::CompactPatches { .. }
             | Self::CompactBlocklist
-            | Self::ReplaceValueKey => "compact",
+            | Self::ReplaceValueKey
+            | Self::Purge(_) => "compact",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
         }

@@ -4,26 +4,12 @@ use std::collections::BTreeSet;
 
 use pinrank_catalog::Revision;
 use pinrank_core::{Error, ErrorCode, FileId, Result};
-use tokio::sync::watch;
 
-use super::Policy;
-use super::packs::find_sparse_packs;
+use super::PurgeKind;
 use crate::commit::Mutation;
-use crate::{SnapshotSelector, TableSelector, TableWriter};
+use crate::{TableSelector, TableWriter};
 
 const MAX_PACKS_PER_JOB: usize = 64;
-
-pub(crate) enum PurgeKind {
-    /// Earlier versions expire by the table's retention rule.
-    Manual,
-    /// Earlier versions expire whatever that rule is.
-    Erasure {
-        /// The first version that includes the takedown.
-        version: u64,
-        /// Receives the leases that the purge is waiting for.
-        blockers: watch::Sender<Vec<String>>,
-    },
-}
 
 pub(super) struct IncrementalPurge<'a> {
     kind: &'a PurgeKind,
@@ -32,23 +18,17 @@ pub(super) struct IncrementalPurge<'a> {
 }
 
 impl TableWriter {
-    /// Like one pass of [`Policy::Purge`], without merges. The jobs that precede a failure stay
+    /// Like one pass of a purge of `ids` or of all rows, without merges. The jobs that precede a failure stay
     /// committed, so a repeat continues once their sources have been collected.
     pub(super) async fn purge_incrementally(
         &self,
         table: TableSelector<'_>,
+        ids: Option<&[i64]>,
         kind: &PurgeKind,
         cause: Error,
     ) -> Result<()> {
-        let (tables, purge) = (&self.context.tables, &IncrementalPurge { kind, cause });
-        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-        let mut packs = match find_sparse_packs(&self.context, pin.snapshot(), Policy::Purge).await
-        {
-            // A pin does not protect the files of a dropped table.
-            Err(error) => return tables.read_selected_head(table).await.and(Err(error)),
-            Ok(packs) => packs,
-        };
-        drop(pin);
+        let purge = &IncrementalPurge { kind, cause };
+        let mut packs = self.find_purge_targets(table, ids).await?.packs;
         // A job also copies the segments that reference its packs, so it takes as many as fit.
         let mut pack_count = 1;
         while !packs.is_empty() {
@@ -65,7 +45,7 @@ impl TableWriter {
                 Err(error) => return Err(error),
             }
         }
-        self.run_rounds(table, Policy::Purge, Some(purge)).await
+        self.run_rounds(table, &self.find_purge_targets(table, ids).await?, Some(purge)).await
     }
 
     /// Commits one job of a purge. If it does not fit, it is repeated once after a collection.

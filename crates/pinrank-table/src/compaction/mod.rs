@@ -1,27 +1,33 @@
 //! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
 
 mod blocklist;
+mod erased_values;
 mod full_disk;
 mod packs;
 mod patches;
 mod policy;
+mod purge;
+mod purge_step;
+mod sparse_packs;
 
 use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pinrank_core::{Error, ErrorCode, FileId, Result};
+use pinrank_core::{Error, FileId, Result};
 
 pub(crate) use self::blocklist::BlocklistCompaction;
+pub(crate) use self::erased_values::ConfinedFiles;
 use self::full_disk::IncrementalPurge;
-pub(crate) use self::full_disk::PurgeKind;
-use self::packs::find_sparse_packs;
-pub(crate) use self::packs::{find_referencing_segments, move_blobs, read_pack_lists};
+pub(crate) use self::packs::move_blobs;
 pub(crate) use self::patches::PatchCompaction;
 #[cfg(test)]
 pub(crate) use self::policy::tests::create_entry;
 pub(crate) use self::policy::{
     Policy, TARGET_WEIGHT, compute_mergeable_weight, compute_weight, get_size_tier,
 };
+pub(crate) use self::purge::PurgeKind;
+pub(crate) use self::purge_step::{PurgeEdit, PurgeStep};
+pub(crate) use self::sparse_packs::PackScan;
 use crate::commit::Mutation;
 use crate::{SnapshotSelector, TableSelector, TableWriter};
 
@@ -31,6 +37,23 @@ const MAX_ROUND_COUNT: usize = 100;
 /// instead of escaping it, so it eventually gets exclusive admission.
 const FIRST_PACK_SELECTION_ROUND: usize = 2;
 
+/// What one compaction rewrites.
+struct Targets {
+    /// Selects segments by their metadata.
+    policy: Policy,
+    /// Further segments.
+    segments: BTreeSet<FileId>,
+    /// The packs whose live blobs move. So their segments are rewritten too.
+    packs: Vec<FileId>,
+    is_purge: bool,
+}
+
+impl Targets {
+    fn new(policy: Policy) -> Self {
+        Self { policy, segments: BTreeSet::new(), packs: Vec::new(), is_purge: false }
+    }
+}
+
 impl TableWriter {
     /// Merges the small segments of `table`, rewrites segments and packs with many deleted
     /// rows, and returns the newest version.
@@ -38,37 +61,52 @@ impl TableWriter {
     /// With `purge`, no file of the returned version holds any byte of a row or blob that was
     /// deleted or replaced before the call.
     pub async fn compact(&self, table: impl Into<TableSelector<'_>>, purge: bool) -> Result<u64> {
-        self.run_passes(table.into(), purge.then_some(PurgeKind::Manual)).await
-    }
-
-    /// Like [`Self::compact`]. It purges if `purge` is set.
-    pub(crate) async fn run_passes(
-        &self,
-        table: TableSelector<'_>,
-        purge: Option<PurgeKind>,
-    ) -> Result<u64> {
-        let tables = &self.context.tables;
+        let (tables, table) = (&self.context.tables, table.into());
         let table =
             TableSelector::with_id(table.name, tables.read_selected_head(table).await?.table_id);
-        // The last pass covers segments committed during the first. Those can hold the obsolete copy
-        // of a deleted row; later ones cannot, because the copy's source segment is gone.
-        let passes: &[Policy] = match purge {
-            Some(_) => &[Policy::Purge, Policy::Purge],
-            None => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
-        };
-        for &policy in passes {
-            match (self.run_compaction(table, policy).await, &purge) {
-                (Err(error), Some(kind)) if error.code == ErrorCode::Overloaded => {
-                    self.purge_incrementally(table, kind, error).boxed().await?
-                }
-                (outcome, _) => outcome?,
-            }
+        if purge {
+            self.purge_all_rows(table, &PurgeKind::Manual).await?;
+        } else {
+            self.run_compaction(table, Policy::AllSegments).await?;
+            self.compact_sparse_packs(table, &mut PackScan::default()).await?;
+            self.run_compaction(table, Policy::AllSegments).await?;
+            self.compact_metadata(table).await?;
         }
-        self.compact_metadata(table).await?;
         Ok(tables.read_selected_head(table).await?.version)
     }
 
-    /// Compacts the patch lists and the bars that have grown too long.
+    /// Rewrites the packs that have become sparse since `scan`, and then advances that.
+    pub(crate) async fn compact_sparse_packs(
+        &self,
+        table: TableSelector<'_>,
+        scan: &mut PackScan,
+    ) -> Result<()> {
+        let tables = &self.context.tables;
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let found = scan.find_sparse_packs(tables, pin.snapshot()).await;
+        let (packs, next_scan) = self.report_dropped_table(table, found).await?;
+        drop(pin);
+        if !packs.is_empty() {
+            let targets = Targets { packs, ..Targets::new(Policy::SparsePacks) };
+            self.run_rounds(table, &targets, None).await?;
+        }
+        *scan = next_scan;
+        Ok(())
+    }
+
+    /// Replaces the error of a read by the drop of `table`, whose files no pin protects.
+    async fn report_dropped_table<T>(
+        &self,
+        table: TableSelector<'_>,
+        read: Result<T>,
+    ) -> Result<T> {
+        if read.is_err() {
+            self.context.tables.read_selected_head(table).await?;
+        }
+        read
+    }
+
+    /// Compacts the patch lists, the bars and the dropped blob index that have grown too long.
     pub(crate) async fn compact_metadata(&self, table: TableSelector<'_>) -> Result<()> {
         let head = self.context.tables.get_head(table.name).await?;
         for segments in patches::plan_patch_compactions(&head) {
@@ -83,7 +121,7 @@ impl TableWriter {
             self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: false })
                 .await?;
         }
-        Ok(())
+        self.merge_index_files(table, false).await
     }
 
     /// A job occupies one worker, and then waits for the search nodes that index its output. Those
@@ -94,41 +132,32 @@ impl TableWriter {
         search_node_count.min(self.list_rewriters().len()).max(1)
     }
 
-    /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
+    /// Returns when the segments that `policy` selects in the head are no longer in it.
     pub(crate) async fn run_compaction(
         &self,
         table: TableSelector<'_>,
         policy: Policy,
     ) -> Result<()> {
-        self.run_rounds(table, policy, None).await
+        self.run_rounds(table, &Targets::new(policy), None).await
     }
 
     /// With `incremental_purge`, it rewrites one segment at a time, and merges none.
     async fn run_rounds(
         &self,
         table: TableSelector<'_>,
-        policy: Policy,
+        targets: &Targets,
         incremental_purge: Option<&IncrementalPurge<'_>>,
     ) -> Result<()> {
         let (tables, is_disk_full) = (&self.context.tables, incremental_purge.is_some());
-        let mut packs = BTreeSet::new();
+        let packs = BTreeSet::from_iter(targets.packs.iter().copied());
         for round in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-            let search = async {
-                if round == 0 {
-                    packs.extend(find_sparse_packs(&self.context, pin.snapshot(), policy).await?);
-                }
-                let segments = pin.snapshot().list_segments();
-                find_referencing_segments(tables.storage(), segments, &packs).await
-            };
-            let referencing = match search.await {
-                // A pin does not protect the files of a dropped table.
-                Err(error) => return tables.read_selected_head(table).await.and(Err(error)),
-                Ok(referencing) => referencing,
-            };
-            let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
-            let plan_jobs =
-                |segments| round_policy.plan_jobs(segments, |id| referencing.contains_key(&id));
+            let referencing =
+                tables.find_referencing_segments(pin.snapshot().list_segments(), &packs);
+            let referencing = self.report_dropped_table(table, referencing.await).await?;
+            let round_policy = if round == 0 { targets.policy } else { Policy::SparsePacks };
+            let is_target = |id| referencing.contains_key(&id) || targets.segments.contains(&id);
+            let plan_jobs = |segments| round_policy.plan_jobs(segments, is_target);
             let jobs = match is_disk_full {
                 true => pin.snapshot().segments.chunks(1).flat_map(plan_jobs).collect(),
                 false => plan_jobs(&pin.snapshot().segments),
@@ -144,7 +173,7 @@ impl TableWriter {
                     .copied()
                     .collect();
                 let segments = names_segments.then_some(segments);
-                let is_purge = policy == Policy::Purge;
+                let is_purge = targets.is_purge;
                 async move {
                     if let Some(purge) = incremental_purge {
                         return self
@@ -165,9 +194,13 @@ impl TableWriter {
                 return Ok(());
             }
         }
-        Err(Error::conflict(format!(
-            "concurrent updates of table '{}' moved rows in each of {MAX_ROUND_COUNT} compaction rounds",
-            table.name
-        )))
+        Err(create_round_limit_error(table))
     }
+}
+
+fn create_round_limit_error(table: TableSelector<'_>) -> Error {
+    Error::conflict(format!(
+        "concurrent updates of table '{}' moved rows in each of {MAX_ROUND_COUNT} compaction rounds",
+        table.name
+    ))
 }

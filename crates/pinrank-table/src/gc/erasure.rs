@@ -12,7 +12,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::erasure_record::{Erasure, Stage};
 use super::list_protections;
-use crate::commit::Mutation;
 use crate::compaction::PurgeKind;
 use crate::{TableSelector, TableWriter, Tables};
 
@@ -24,8 +23,8 @@ const HISTORY_DELAY: Duration = Duration::from_secs(2);
 
 impl TableWriter {
     /// Keeps one task running for each table that has unfinished erasures and that this node
-    /// coordinates. Never returns.
-    pub(crate) async fn run_erasures(&self) {
+    /// coordinates. Never returns. [`Self::run_maintenance`] includes it.
+    pub async fn run_erasures(&self) {
         let mut tasks = HashMap::<TableId, AbortOnDropHandle<()>>::new();
         loop {
             sleep(POLL_INTERVAL).await;
@@ -97,9 +96,8 @@ impl TableWriter {
         }
         let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
         let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
-        // The purge then removes every patch with an older key, so those keys become garbage.
         let table = TableSelector::with_id(&name, erasures[0].status.table_id);
-        self.commit_mutation(table, Mutation::ReplaceValueKey).await?;
+        let ids = Erasure::read_ids(tables.catalog(), erasures).await?;
         let (blockers, mut blocker_updates) = watch::channel(Vec::new());
         let kind = PurgeKind::Erasure { version: erasures[0].status.version, blockers };
         let record_blockers = async {
@@ -112,7 +110,7 @@ impl TableWriter {
                 }
             }
         };
-        tokio::join!(self.run_passes(table, Some(kind)), record_blockers).0?;
+        tokio::join!(self.erase_rows(table, ids, kind), record_blockers).0?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {
             return Ok(());

@@ -1,7 +1,13 @@
 //! The catalog records of erasures. They are keyed by the table's name, so they outlive its drop.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use chrono::{TimeDelta, Utc};
-use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+use pinrank_catalog::{
+    Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_record,
+    encode_value,
+};
 use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown};
 use pinrank_core::{Error, Result, TableId};
 use serde::{Deserialize, Serialize};
@@ -11,6 +17,9 @@ use crate::{TableSelector, TableWriter, Tables};
 
 const UNFINISHED_PREFIX: &str = "erasures/unfinished/";
 const FINISHED_PREFIX: &str = "erasures/finished/";
+const IDS_PREFIX: &str = "erasures/ids/";
+/// At most 576 KiB. An erasure of more IDs purges the whole table.
+const MAX_STORED_ID_COUNT: usize = 64 << 10;
 const ID_DIGIT_COUNT: usize = 16;
 const FINISHED_RETENTION: TimeDelta = TimeDelta::days(90);
 const MAX_LISTED_ERASURES: usize = 1000;
@@ -36,6 +45,12 @@ pub(super) enum Stage {
     Finished,
 }
 
+/// The IDs of an unfinished erasure. Without this record, it purges the whole table.
+#[derive(Serialize, Deserialize)]
+struct ErasedIds {
+    ids: Vec<i64>,
+}
+
 /// An erasure as of the catalog revision of its record.
 #[derive(Clone)]
 pub(super) struct Erasure {
@@ -49,6 +64,18 @@ pub(super) struct Erasure {
 impl Erasure {
     pub async fn list_unfinished(catalog: &Catalog) -> Result<Vec<Self>> {
         catalog.list(UNFINISHED_PREFIX).await?.entries.iter().map(Self::decode).collect()
+    }
+
+    /// Returns the sorted IDs of all `erasures`, unless one of them has stored none.
+    pub async fn read_ids(catalog: &Catalog, erasures: &[Self]) -> Result<Option<Arc<[i64]>>> {
+        let mut ids = BTreeSet::new();
+        for erasure in erasures {
+            let Some(entry) = catalog.get(&format_ids_key(&erasure.status)).await? else {
+                return Ok(None);
+            };
+            ids.extend(entry.decode_record::<ErasedIds>()?.ids);
+        }
+        Ok(Some(ids.into_iter().collect()))
     }
 
     /// Stores `stage` and `blockers`. It is `CONFLICT` if another node has changed the record.
@@ -76,7 +103,11 @@ impl Erasure {
         let [key, finished_key] = format_keys(&status.table, &status.erasure_id);
         let value = encode_value(&(&status, stage));
         let operations = match stage {
-            Stage::Finished => vec![Operation::delete(&key), Operation::put(finished_key, value)],
+            Stage::Finished => vec![
+                Operation::delete(&key),
+                Operation::delete(format_ids_key(&status)),
+                Operation::put(finished_key, value),
+            ],
             _ => vec![Operation::put(&key, value)],
         };
         let transaction =
@@ -90,7 +121,11 @@ impl Erasure {
     }
 
     fn decode(entry: &KeyValue) -> Result<Self> {
-        let (status, stage) = entry.decode()?;
+        let (status, mut stage) = entry.decode()?;
+        // A recovered catalog counts its revisions from 1 again.
+        if let Stage::Deleting { revision } = &mut stage {
+            *revision = entry.mod_revision.min(*revision);
+        }
         Ok(Self {
             status,
             stage,
@@ -120,6 +155,10 @@ impl TableWriter {
 
         let table_id =
             tables.read_selected_head(TableSelector { name: &table, table_id }).await?.table_id;
+        // A node of release 0.2.0 would not delete the record.
+        let stores_ids = ids.len() <= MAX_STORED_ID_COUNT
+            && tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3;
+        let stored_ids = stores_ids.then(|| encode_record(&ErasedIds { ids: ids.clone() }));
         let takedown = TakeDown {
             table: table.clone(),
             ids,
@@ -148,8 +187,10 @@ impl TableWriter {
         };
         let keys = format_keys(&status.table, &status.erasure_id);
         let put = Operation::put(&keys[0], encode_value(&(&status, Stage::Purging)));
-        let transaction = Transaction::new(keys.iter().map(Compare::absent), [put])
-            .with_failure(keys.iter().map(Operation::get));
+        let put_ids = stored_ids.map(|record| Operation::put(format_ids_key(&status), record));
+        let transaction =
+            Transaction::new(keys.iter().map(Compare::absent), [put].into_iter().chain(put_ids))
+                .with_failure(keys.iter().map(Operation::get));
         let result = tables.catalog().transact_idempotent(transaction).await.map_err(|error| {
             Error::commit_unknown(format!(
                 "the rows are taken down, but their erasure may not have started: {}",
@@ -206,4 +247,8 @@ impl Tables {
 /// Returns the keys of an unfinished and of a finished erasure.
 fn format_keys(table: &str, erasure_id: &str) -> [String; 2] {
     [UNFINISHED_PREFIX, FINISHED_PREFIX].map(|prefix| format!("{prefix}{table}/{erasure_id}"))
+}
+
+fn format_ids_key(status: &ErasureStatus) -> String {
+    format!("{IDS_PREFIX}{}/{}", status.table, status.erasure_id)
 }

@@ -2,17 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::TryStreamExt;
 use pinrank_core::{Error, FileId, FileRef, Result};
-use pinrank_storage::Storage;
 
 use super::view::TableView;
+use crate::SegmentRef;
 use crate::log::TableLog;
-use crate::{SegmentRef, metrics, read_pack_list};
-
-const CONCURRENT_PACK_LIST_READS: usize = 32;
-const MAX_FAILED_PACK_LIST_READS: usize = 32;
 
 /// The references of one checkpoint or log record.
 pub(super) struct References {
@@ -20,7 +15,7 @@ pub(super) struct References {
     pub payload_file: Option<FileRef>,
     /// All segments of a checkpoint, or the segments that a log entry adds.
     pub segments: Vec<SegmentRef>,
-    /// The patch files and bar files that it names. They reference no other file.
+    /// The patch, key, bar and index files that it names. They reference no other file.
     pub auxiliary_files: HashSet<FileRef>,
     /// Why `payload_file` cannot be read. The lists are then empty, and the next refresh retries.
     pub read_error: Option<Error>,
@@ -118,24 +113,4 @@ pub(super) fn collect_auxiliary_files(references: &[&References]) -> HashSet<Fil
 
 fn needs_read(references: Option<&References>) -> bool {
     references.is_none_or(|references| references.read_error.is_some())
-}
-
-/// Streams each of `segments` with its packs, in any order. The stream ends early after
-/// [`MAX_FAILED_PACK_LIST_READS`] errors, because each may have taken a timeout.
-pub(super) fn read_pack_lists(
-    storage: &Storage,
-    segments: Vec<SegmentRef>,
-) -> BoxStream<'_, (SegmentRef, Result<Vec<FileRef>>)> {
-    let reads = stream::iter(segments).map(move |segment| async move {
-        metrics::PACK_LIST_READS.inc_by((segment.blob_bytes > 0).into());
-        let usages = read_pack_list(storage, &segment).await;
-        (segment, usages.map(|usages| usages.iter().map(|usage| usage.pack).collect()))
-    });
-    let mut failure_count = 0;
-    let results =
-        reads.buffer_unordered(CONCURRENT_PACK_LIST_READS).take_while(move |(_, packs)| {
-            failure_count += usize::from(packs.is_err());
-            future::ready(failure_count <= MAX_FAILED_PACK_LIST_READS)
-        });
-    results.boxed()
 }

@@ -9,11 +9,12 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 
-use super::inventory::{Inventory, collect_auxiliary_files, collect_segments, read_pack_lists};
+use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::view::TableView;
 use crate::commit::list_fingerprint_key_files;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::TableLog;
+use crate::segment::read_pack_lists;
 use crate::{Segment, SegmentRef, Tables};
 
 /// What earlier listings read, so that a listing reads only new log records and pack lists.
@@ -138,7 +139,10 @@ impl TableFiles {
         let mut pack_lists = read_pack_lists(&log.storage, unread_segments);
         while let Some((segment, packs)) = pack_lists.next().await {
             match packs {
-                Ok(packs) => drop(self.pack_lists.insert(segment.file.id, (segment, packs.into()))),
+                Ok(usages) => {
+                    let packs = usages.iter().map(|usage| usage.pack).collect();
+                    self.pack_lists.insert(segment.file.id, (segment, packs));
+                }
                 Err(error) => unreadable_files
                     .push(describe_failure(segment.pack_list.unwrap_or(segment.file), error)),
             }

@@ -260,7 +260,7 @@ impl Tables {
         if !missing_versions.is_empty() {
             return Ok(true);
         }
-        let Some(plan) = planner.create_plan(log, view).await? else { return Ok(false) };
+        let Some(plan) = planner.create_plan(self, log, view).await? else { return Ok(false) };
         log.commit_plan(view, plan).await?;
         Ok(true)
     }

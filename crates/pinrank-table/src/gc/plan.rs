@@ -3,8 +3,9 @@
 use pinrank_core::{Error, FileRef, Result};
 
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
-use super::packs::{DeadPacks, PackFilters};
+use super::packs::{DeadPacks, find_dead_packs};
 use super::view::TableView;
+use crate::Tables;
 use crate::log::TableLog;
 
 /// Deleting a checkpoint is one of a transaction's 128 operations. The rest wait for the next plan.
@@ -20,17 +21,17 @@ pub(super) struct GarbagePlan {
     pub read_error: Option<Error>,
 }
 
-/// The caches that make the I/O of a plan proportional to the changes since the last one.
+/// The cache that makes the I/O of a plan proportional to the changes since the last one.
 #[derive(Default)]
 pub(super) struct Planner {
     inventory: Inventory,
-    pack_filters: PackFilters,
 }
 
 impl Planner {
     /// Returns `None` if there is nothing to delete.
     pub async fn create_plan(
         &mut self,
+        tables: &Tables,
         log: &TableLog,
         view: &TableView,
     ) -> Result<Option<GarbagePlan>> {
@@ -69,13 +70,9 @@ impl Planner {
         let successors = Vec::from_iter(
             added.filter_map(|segment| live_segments.get(&segment.file.id).copied()),
         );
-        let packs = self.pack_filters.find_dead_packs(
-            &log.storage,
-            dead_segments,
-            successors,
-            live_segments,
-        );
-        let DeadPacks { packs, read_error } = packs.await;
+        let live_segments = live_segments.into_values().collect();
+        let DeadPacks { packs, read_error } =
+            find_dead_packs(tables, dead_segments, successors, live_segments).await;
         files.extend(packs);
         let read_error =
             read_error.or_else(|| dead.iter().find_map(|source| source.read_error.clone()));

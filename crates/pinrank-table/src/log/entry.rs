@@ -6,10 +6,10 @@ use pinrank_core::{CommitId, FileId, FileRef, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlocklistEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
+use crate::{BlocklistEdit, DroppedBlobEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 
 /// The changes of one commit. [`Snapshot::apply`] applies them in the order of the fields.
-/// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last three.
+/// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last four.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The commit's random ID.
@@ -35,6 +35,10 @@ pub struct LogEntry {
     /// The new [`Snapshot::value_key`], if it changes.
     #[serde(skip)]
     pub value_key: Option<FileRef>,
+    /// The change of [`Snapshot::dropped_blobs`]. An entry that removes a segment with blobs and
+    /// has none discards that index.
+    #[serde(skip)]
+    pub dropped_blobs: Option<DroppedBlobEdit>,
 }
 
 /// Truncates the patch list of a segment, and appends to it.
@@ -62,6 +66,7 @@ impl LogEntry {
             patch_edits: Vec::new(),
             blocklist_edits: Vec::new(),
             value_key: None,
+            dropped_blobs: None,
         }
     }
 
@@ -72,6 +77,10 @@ impl LogEntry {
         entry.schema = (head.schema != source.schema).then(|| source.schema.clone());
         for (old, new) in head.diff_segments(source) {
             entry.change_segment(old.map(|old| &**old), new.map(|new| &**new));
+        }
+        if !entry.removed_segments.is_empty() || !entry.added_segments.is_empty() {
+            let index = Arc::new(source.dropped_blobs.create_restored_index(head.id.version + 1));
+            entry.dropped_blobs = head.dropped_blobs.create_edit(&index, true);
         }
         entry
     }
@@ -122,9 +131,10 @@ impl LogEntry {
             + self.deleted_rows.len()
             + self.patch_edits.len()
             + self.blocklist_edits.len()
+            + usize::from(self.dropped_blobs.is_some())
     }
 
-    /// Iterates over the patch, key and bar files that the entry names, with repetitions.
+    /// Iterates over the patch, key, bar and index files that the entry names, with repetitions.
     pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
         let blocklist_files = self.blocklist_edits.iter().filter_map(|edit| match edit {
@@ -135,5 +145,6 @@ impl LogEntry {
             .filter_map(|patch| patch.values.get_required_file())
             .chain(blocklist_files)
             .chain(self.value_key)
+            .chain(self.dropped_blobs.iter().flat_map(DroppedBlobEdit::list_files))
     }
 }

@@ -2,21 +2,27 @@
 //!
 //! The derived serialization of [`LogEntry`] and [`Snapshot`] is format version 1, which has neither
 //! patches nor bars. Version 2 appends those, and version 3 the value key, the erasure marks
-//! and the shards of the segments.
+//! and the shards of the segments. Version 4 appends a record with named fields. It is written only
+//! if one of them is set, which needs format level 2.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pinrank_catalog::{decode_value, decode_versioned_value, encode_value, encode_versioned_value};
+use pinrank_catalog::{
+    decode_record, decode_value, decode_versioned_value, encode_record, encode_value,
+    encode_versioned_value,
+};
 use pinrank_core::{Error, FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blocklist, LogEntry, Patch, PatchEdit, PatchValues, SegmentRef, ShardId, Snapshot};
+use crate::{
+    Blocklist, DroppedBlobEdit, DroppedBlobIndex, LogEntry, Patch, PatchEdit, PatchValues,
+    SegmentRef, ShardId, Snapshot,
+};
 
-const FORMAT_VERSION: u8 = 3;
 const MAX_QUICK_CHANGE_COUNT: usize = 64;
 
 /// A value that is stored as a payload.
@@ -43,6 +49,20 @@ impl PayloadFormat for Vec<FileRef> {
     }
 }
 
+/// The fields that format version 4 adds to a log entry.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct EntryFields {
+    dropped_blobs: Option<DroppedBlobEdit>,
+}
+
+/// The fields that format version 4 adds to a snapshot.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct SnapshotFields {
+    dropped_blobs: Arc<DroppedBlobIndex>,
+}
+
 impl PayloadFormat for LogEntry {
     fn is_quick_to_encode(&self) -> bool {
         self.count_changes() <= MAX_QUICK_CHANGE_COUNT
@@ -53,17 +73,25 @@ impl PayloadFormat for LogEntry {
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
         );
         let extension = (self.value_key, list_shards(&self.added_segments));
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.blocklist_edits), extension))
+        let fields = EntryFields { dropped_blobs: self.dropped_blobs.clone() };
+        encode_with_fields(&(self, (patches, &self.blocklist_edits), extension), &fields)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut entry, (patches, blocklist_edits), (value_key, shards)): (
-            Self,
-            (StoredEdits, _),
-            _,
-        ) = decode_with_extensions(bytes)?;
+        let (
+            mut entry,
+            (patches, blocklist_edits),
+            (value_key, shards),
+            EntryFields { dropped_blobs },
+        ): (Self, (StoredEdits, _), _, _) = decode_with_extensions(bytes)?;
         set_shards(&mut entry.added_segments, shards);
-        Ok(Self { patch_edits: patches.into_edits()?, blocklist_edits, value_key, ..entry })
+        Ok(Self {
+            patch_edits: patches.into_edits()?,
+            blocklist_edits,
+            value_key,
+            dropped_blobs,
+            ..entry
+        })
     }
 }
 
@@ -74,15 +102,18 @@ impl PayloadFormat for Snapshot {
             StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
         let shards = list_shards(self.segments.iter().map(|entry| &entry.segment));
         let extension = (self.value_key, self.blocklist.erasure_marks, shards);
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.blocklist), extension))
+        let fields = SnapshotFields { dropped_blobs: self.dropped_blobs.clone() };
+        encode_with_fields(&(self, (patches, &self.blocklist), extension), &fields)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut snapshot, (patches, mut blocklist), (value_key, erasure_marks, shards)): (
+        let (mut snapshot, (patches, mut blocklist), (value_key, erasure_marks, shards), fields): (
             Self,
             (StoredEdits, Blocklist),
             _,
+            SnapshotFields,
         ) = decode_with_extensions(bytes)?;
+        snapshot.dropped_blobs = fields.dropped_blobs;
         blocklist.erasure_marks = erasure_marks;
         set_shards(
             snapshot.segments.iter_mut().map(|entry| &mut Arc::make_mut(entry).segment),
@@ -109,17 +140,35 @@ fn set_shards<'a>(segments: impl IntoIterator<Item = &'a mut SegmentRef>, shards
     }
 }
 
+/// Encodes the `parts` of format version 3, and `fields` unless they are the default.
+fn encode_with_fields<F: Serialize + Default + PartialEq>(
+    parts: &impl Serialize,
+    fields: &F,
+) -> Bytes {
+    match *fields == F::default() {
+        true => encode_versioned_value(3, parts),
+        false => encode_versioned_value(4, &(parts, encode_record(fields))),
+    }
+}
+
 /// Returns the part of each format version. Those of later versions than `bytes` are the default.
-fn decode_with_extensions<V1, V2, V3>(bytes: &[u8]) -> Result<(V1, V2, V3)>
+fn decode_with_extensions<V1, V2, V3, V4>(bytes: &[u8]) -> Result<(V1, V2, V3, V4)>
 where
     V1: DeserializeOwned,
     V2: DeserializeOwned + Default,
     V3: DeserializeOwned + Default,
+    V4: DeserializeOwned + Default,
 {
     match bytes {
-        [1, ..] => Ok((decode_value(bytes)?, V2::default(), V3::default())),
-        [2, ..] => decode_versioned_value(2, bytes).map(|(v1, v2)| (v1, v2, V3::default())),
-        _ => decode_versioned_value(FORMAT_VERSION, bytes),
+        [1, ..] => Ok((decode_value(bytes)?, V2::default(), V3::default(), V4::default())),
+        [2, ..] => {
+            decode_versioned_value(2, bytes).map(|(v1, v2)| (v1, v2, V3::default(), V4::default()))
+        }
+        [3, ..] => decode_versioned_value(3, bytes).map(|(v1, v2, v3)| (v1, v2, v3, V4::default())),
+        _ => {
+            let (v1, v2, v3, fields): (_, _, _, Bytes) = decode_versioned_value(4, bytes)?;
+            Ok((v1, v2, v3, decode_record(&fields)?))
+        }
     }
 }
 

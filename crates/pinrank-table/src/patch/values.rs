@@ -4,6 +4,7 @@
 //! it has a row for each ID. Without, its one row applies to every ID. So values do not depend on
 //! where their rows are, and a write stores them once, whatever moves before it commits.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -89,6 +90,30 @@ impl PatchValues {
         let Self::Inline(plaintext) = self else { return self.clone() };
         let key = key.expect("a write with inline values has a key");
         Self::Encrypted { key_file: key.file, ciphertext: key.encrypt(plaintext) }
+    }
+
+    /// Returns inline values encrypted with `new_key`, if they are not or `old_keys` decrypt them.
+    pub(crate) fn reencrypt(
+        &self,
+        old_keys: &HashMap<FileRef, ValueKey>,
+        new_key: &ValueKey,
+    ) -> Option<Self> {
+        let plaintext = match self {
+            Self::Inline(plaintext) => plaintext.clone(),
+            Self::Encrypted { key_file, ciphertext } => {
+                old_keys.get(key_file)?.decrypt(ciphertext).ok()?
+            }
+            _ => return None,
+        };
+        Some(Self::Inline(plaintext).encrypt(Some(new_key)))
+    }
+
+    /// Returns values like these in `file`, a copy of their own without some unused rows.
+    pub(crate) fn with_file(&self, file: FileRef) -> Self {
+        match self {
+            Self::Inline(_) | Self::Encrypted { .. } => unreachable!("inline values have no file"),
+            Self::File(_) => Self::File(file),
+        }
     }
 
     /// Returns the file without which the values cannot be read: their own, or their key's.

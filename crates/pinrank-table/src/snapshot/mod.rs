@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cache::SnapshotCache;
 pub(crate) use self::follower::OpenTables;
 pub use self::heads::HeadSnapshots;
-use crate::{Blocklist, LogEntry, PatchEdit, PatchList, SegmentRef};
+use crate::{Blocklist, DroppedBlobIndex, LogEntry, PatchEdit, PatchList, SegmentRef};
 
 /// An entry that changes more segments than this is applied on a blocking thread.
 const MAX_INLINE_CHANGE_COUNT: usize = 64;
 
 /// One version of a table. Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the
-/// patches, the bars and the value key.
+/// patches, the bars, the value key and the dropped blobs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Names this state.
@@ -39,6 +39,9 @@ pub struct Snapshot {
     /// The file of the key that encrypts new inline patch values. Older formats have none.
     #[serde(skip)]
     pub value_key: Option<FileRef>,
+    /// The blobs in the segments' packs that no stored row references.
+    #[serde(skip)]
+    pub dropped_blobs: Arc<DroppedBlobIndex>,
 }
 
 /// What is known about a version without loading its segment list.
@@ -115,6 +118,7 @@ impl Snapshot {
             summary: VersionSummary::default(),
             blocklist: Arc::default(),
             value_key: None,
+            dropped_blobs: Arc::default(),
         }
         .into_next(entry)
     }
@@ -177,13 +181,14 @@ impl Snapshot {
         })
     }
 
-    /// Iterates over the patch, key and bar files, with repetitions.
+    /// Iterates over the patch, key, bar and index files, with repetitions.
     pub fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         self.segments
             .iter()
             .flat_map(|entry| entry.patches.list_files())
             .chain(self.blocklist.file)
             .chain(self.value_key)
+            .chain(self.dropped_blobs.list_files())
     }
 
     /// Fails with `SNAPSHOT_EXPIRED` if `expected` names this version in another history.
@@ -216,6 +221,12 @@ impl Snapshot {
             let removed = self.segments.remove(self.get_segment_index(segment_id)?);
             self.summary.row_count -= removed.count_live_rows();
             self.summary.last_removal_version = self.id.version;
+            if removed.segment.blob_bytes > 0 && entry.dropped_blobs.is_none() {
+                self.dropped_blobs = Arc::default();
+            }
+        }
+        if let Some(edit) = &entry.dropped_blobs {
+            self.dropped_blobs = Arc::new(self.dropped_blobs.apply_edit(edit));
         }
         for &segment in &entry.added_segments {
             let Err(index) = self.search_segment(segment.file.id) else {

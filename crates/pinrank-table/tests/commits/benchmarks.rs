@@ -143,6 +143,15 @@ impl RowSource for AddressMap {
         Err(Error::internal("a takedown evaluates no predicate"))
     }
 
+    async fn find_stored_rows(
+        &self,
+        _: &Snapshot,
+        _: &[SegmentRef],
+        _: &[i64],
+    ) -> Result<Vec<RoaringBitmap>> {
+        Err(Error::internal("a takedown looks for no deleted row"))
+    }
+
     async fn take_rows(&self, _: &Snapshot, _: &[RowAddress], _: &[usize]) -> Result<RecordBatch> {
         Err(Error::internal("a takedown reads no row"))
     }

@@ -13,11 +13,11 @@ use arrow::datatypes::{Float32Type, Int64Type};
 use async_trait::async_trait;
 use futures::stream;
 use pinrank_catalog::{
-    Catalog, ClusterClock, FaultConfig, FaultInjector, Membership, NodeInfo, Roles,
+    Catalog, ClusterClock, FaultConfig, FaultInjector, FormatLevel, Membership, NodeInfo, Roles,
 };
 use pinrank_core::api::{
-    Acknowledgment, AddColumns, ColumnDefinition, Delete, LiftTakedown, RestoreVersion, Retention,
-    RowSelector, TakeDown, Update, WriteRows,
+    Acknowledgment, AddColumns, ColumnDefinition, Delete, Erase, ErasureState, LiftTakedown,
+    RestoreVersion, Retention, RowSelector, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
@@ -53,7 +53,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start() -> Self {
-        let catalog = Catalog::in_memory();
+        Self::start_at(FormatLevel::NEWEST).await
+    }
+
+    pub async fn start_at(level: FormatLevel) -> Self {
+        let catalog = Catalog::in_memory_at(level);
         let storage = Storage::in_memory(catalog.clone());
         let clock = ClusterClock::start(catalog.clone()).await.unwrap();
         Self {
@@ -179,10 +183,13 @@ impl Cluster {
 
     /// Returns whether any stored file contains the blob of `row`.
     pub async fn stores_blob(&self, row: &Row) -> bool {
-        let blob = create_blob(row.token);
+        self.stores_bytes(&create_blob(row.token)).await
+    }
+
+    pub async fn stores_bytes(&self, value: &[u8]) -> bool {
         for file in self.list_live_files().await {
             let bytes = self.storage.read_file(&file).await.unwrap();
-            if bytes.windows(blob.len()).any(|window| window == blob) {
+            if bytes.windows(value.len()).any(|window| window == value) {
                 return true;
             }
         }
@@ -239,6 +246,28 @@ impl Node {
                 None,
             )
             .await
+    }
+
+    /// Erases `ids`, without any other maintenance. This node must coordinate the table.
+    pub async fn erase_rows(&self, ids: &[i64]) {
+        let (table, ids, reason) = (TABLE.to_owned(), ids.to_vec(), String::new());
+        let erasure = Erase { table, ids, reason, request_id: None };
+        let erasure_id = self.writer.start_erasure(erasure, None).await.unwrap().erasure_id;
+        let wait_until_finished = async {
+            let mut status = None;
+            for _ in 0..600 {
+                sleep(Duration::from_secs(1)).await;
+                let current = self.tables.describe_erasure(TABLE, &erasure_id).await.unwrap();
+                if status.insert(current).state == ErasureState::Finished {
+                    return;
+                }
+            }
+            panic!("the erasure has not finished: {status:?}");
+        };
+        tokio::select! {
+            () = self.writer.run_erasures() => unreachable!(),
+            () = wait_until_finished => {}
+        }
     }
 
     pub async fn commit(&self, write: Write) -> Acknowledgment {
@@ -470,6 +499,16 @@ impl RowSource for InstrumentedSource {
         self.record_call(&self.searched_segment_count, segments.len()).await?;
         self.delay_bulk_call().await;
         self.inner.find_rows(snapshot, segments, selector).await
+    }
+
+    async fn find_stored_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        ids: &[i64],
+    ) -> Result<Vec<RoaringBitmap>> {
+        self.record_call(&self.searched_segment_count, segments.len()).await?;
+        self.inner.find_stored_rows(snapshot, segments, ids).await
     }
 
     async fn find_ids(

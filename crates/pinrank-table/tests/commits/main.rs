@@ -3,6 +3,7 @@
 mod barred_ids;
 mod benchmarks;
 mod compaction;
+mod erasures;
 mod feeds;
 mod forwarding;
 mod harness;

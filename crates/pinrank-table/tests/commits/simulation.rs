@@ -268,6 +268,7 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
             > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,
         "too many writes failed"
     );
+    let writes = Vec::from_iter(history.iter().map(|(_, write)| write.clone()));
     let versions = replay_history([history, delayed_history].concat());
     for (base_version, write) in conflicts.take() {
         let base_rows = write.select_rows(get_rows_at(&versions, base_version));
@@ -283,6 +284,21 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
     cluster.collect_old_versions().await;
     cluster.list_live_files().await;
     assert_eq!(&cluster.read_head_rows().await, get_rows_at(&versions, u64::MAX));
+
+    // Whatever the writes have done to the files, an erasure finds every blob of its IDs.
+    let (eraser, _router) = match coordinator {
+        Some(coordinator) => coordinator,
+        None => cluster.add_coordinator(seed).await,
+    };
+    let erased_ids = Vec::from_iter((seed as i64 % 8..40).step_by(8));
+    eraser.erase_rows(&erased_ids).await;
+    cluster.collect_old_versions().await;
+    for write in &writes {
+        let (Write::Upsert(rows) | Write::UpsertWithoutLabel(rows)) = write else { continue };
+        for row in erased_ids.iter().filter_map(|id| rows.get(id)) {
+            assert!(!cluster.stores_blob(row).await, "{row:?} is not erased");
+        }
+    }
 }
 
 /// Set `PINRANK_SIMULATION_SEEDS` to run more seeds.

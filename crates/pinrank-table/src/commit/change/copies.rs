@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
-use super::matches::RowMatches;
+use super::matches::{RowMatches, SegmentMatches};
 use super::part::WriteFiles;
 use super::proposal::Proposal;
 use crate::commit::TableWriter;
@@ -18,6 +18,8 @@ use crate::{Patch, Snapshot};
 /// copy as deleted, or gives the copy the same patch.
 pub(in crate::commit) struct RowCopies {
     pub transform: Transform,
+    /// Whether each copy has the blob handles of its source, and there are some.
+    pub keeps_blobs: bool,
     segments: Vec<CopiedSegment>,
     /// Files that the commit will not reference.
     pub discarded_files: Vec<FileRef>,
@@ -25,7 +27,7 @@ pub(in crate::commit) struct RowCopies {
 
 impl RowCopies {
     pub fn new(transform: Transform) -> Self {
-        Self { transform, segments: Vec::new(), discarded_files: Vec::new() }
+        Self { transform, keeps_blobs: false, segments: Vec::new(), discarded_files: Vec::new() }
     }
 
     /// Returns whether every row of `matches` has a usable copy.
@@ -52,7 +54,10 @@ impl RowCopies {
         if missing.is_empty() {
             return Ok(());
         }
-        let transform = &self.transform;
+        let (transform, blob_columns) = (&self.transform, snapshot.schema.blob_columns());
+        self.keeps_blobs = !blob_columns.is_empty()
+            && matches!(transform, Transform::Assign { columns, .. }
+                if !columns.iter().any(|column| blob_columns.contains(column)));
         self.segments.extend(
             match writer.delegate_rewrite(files, snapshot, transform, &missing).await {
                 Some(copies) => copies,
@@ -100,16 +105,38 @@ impl RowCopies {
         }
     }
 
+    /// Returns the number of segments that [`Self::propose_segments`] adds with blobs.
+    pub fn count_blob_segments(&self, matches: &RowMatches) -> usize {
+        let has_blobs = |copy: &&CopiedSegment| copy.segment.blob_bytes > 0;
+        self.segments.iter().filter(has_blobs).filter(|copy| is_usable(copy, matches)).count()
+    }
+
+    /// Returns each segment of `matches`, with its rows that have no usable copy, deleted or not.
+    pub fn list_uncopied_rows(&self, matches: &RowMatches) -> Vec<SourceRows> {
+        self.subtract_copied_rows(matches, |matches| {
+            let mut positions = RoaringBitmap::new();
+            positions.insert_range(0..matches.entry.segment.row_count);
+            positions
+        })
+    }
+
     fn list_missing_rows(&self, matches: &RowMatches) -> Vec<SourceRows> {
+        let mut missing = self.subtract_copied_rows(matches, SegmentMatches::list_positions);
+        missing.retain(|rows| !rows.positions.is_empty());
+        missing
+    }
+
+    fn subtract_copied_rows(
+        &self,
+        matches: &RowMatches,
+        list_positions: impl Fn(&SegmentMatches) -> RoaringBitmap,
+    ) -> Vec<SourceRows> {
         let mut missing: HashMap<FileId, SourceRows> = matches
             .iter()
             .map(|matches| {
                 (
                     matches.get_segment_id(),
-                    SourceRows {
-                        entry: matches.entry.clone(),
-                        positions: matches.list_positions(),
-                    },
+                    SourceRows { entry: matches.entry.clone(), positions: list_positions(matches) },
                 )
             })
             .collect();
@@ -119,7 +146,7 @@ impl RowCopies {
                 .entry(copied.entry.segment.file.id)
                 .and_modify(|rows| rows.positions -= &copied.positions);
         }
-        missing.into_values().filter(|rows| !rows.positions.is_empty()).collect()
+        missing.into_values().collect()
     }
 }
 

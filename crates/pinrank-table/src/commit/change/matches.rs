@@ -13,7 +13,6 @@ use roaring::RoaringBitmap;
 use super::id_lookup::{RecentSegments, SegmentIds};
 use crate::commit::request::Selection;
 use crate::commit::{RowAddress, SliceReader, TableWriter};
-use crate::compaction::find_referencing_segments;
 use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
 
@@ -170,9 +169,8 @@ impl RowMatches {
         if let Some(selection) = &mut self.pack_selection {
             let segments = selection.list_unexamined_segments(snapshot);
             selection.examined_ids.extend(segments.iter().map(|segment| segment.file.id));
-            let storage = writer.context.tables.storage();
             let referencing =
-                find_referencing_segments(storage, segments, &selection.packs).await?;
+                writer.context.tables.find_referencing_segments(segments, &selection.packs).await?;
             self.whole_segments.get_or_insert_default().extend(referencing.into_keys());
         }
         if self.rebase(snapshot, &writer.recent_segments) {

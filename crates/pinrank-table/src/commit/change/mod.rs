@@ -35,7 +35,8 @@ use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
 use crate::commit::write_lock::STALE_COUNT_TO_EXCLUDE_WRITES;
 use crate::commit::{Mutation, TableWriter};
-use crate::compaction::{BlocklistCompaction, PatchCompaction};
+use crate::compaction::{BlocklistCompaction, PatchCompaction, PurgeEdit};
+use crate::dropped_blobs::DroppedBlobRecorder;
 use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;
 use crate::{
@@ -60,6 +61,7 @@ pub(super) struct Change {
     equal_rows: Option<RowSet>,
     has_compared_values: bool,
     edit: TableEdit,
+    dropped_blobs: DroppedBlobRecorder,
     /// What the commit compares, unless no state refuses the write.
     pub fence: Option<Fence>,
     /// Set if the write has inline values, or replaces the key.
@@ -75,6 +77,7 @@ enum TableEdit {
     Patches(Vec<PatchCompaction>),
     Blocklist(BlocklistCompaction),
     Erasure(UnmarkedErasures),
+    Purge(PurgeEdit),
 }
 
 impl Change {
@@ -99,7 +102,7 @@ impl Change {
     ) -> Result<Self> {
         let (context, schema) = (&writer.context, &snapshot.schema);
         let kind = match *request.mutation {
-            Mutation::Compact { is_purge: true, .. } => UploadKind::Purge,
+            Mutation::Compact { is_purge: true, .. } | Mutation::Purge(_) => UploadKind::Purge,
             _ => UploadKind::Rewrite,
         };
         let files = WriteFiles::new(context.tables.storage(), kind);
@@ -114,6 +117,9 @@ impl Change {
             ),
             Mutation::TakeDown { is_erasure: true, .. } => {
                 TableEdit::Erasure(UnmarkedErasures::read(&context.tables, snapshot).await?)
+            }
+            Mutation::Purge(step) => {
+                TableEdit::Purge(PurgeEdit::new(context, &files, snapshot, step).boxed().await?)
             }
             _ => TableEdit::None,
         };
@@ -149,6 +155,7 @@ impl Change {
             equal_rows: None,
             has_compared_values: false,
             edit,
+            dropped_blobs: DroppedBlobRecorder::default(),
             fence: None,
             identity_scheme,
             key,
@@ -219,6 +226,13 @@ impl Change {
                 Box::pin(part.prepare_copies(writer, &self.files, snapshot)).await?;
             }
         }
+        if let Mutation::Compact { packs, .. } = &*self.request.mutation {
+            let (recorder, rows) = (&mut self.dropped_blobs, self.parts[0].list_dropped_rows());
+            recorder.record_rows(context, &self.files, snapshot, rows, packs).boxed().await?;
+        }
+        if let TableEdit::Purge(edit) = &mut self.edit {
+            edit.prepare(&context.tables, snapshot).boxed().await?;
+        }
         if let Mutation::Restore { version } = *self.request.mutation {
             let pin = match &self.edit {
                 TableEdit::Restore(restoration) => restoration.pin.clone(),
@@ -245,6 +259,9 @@ impl Change {
         }
         self.equal_rows = self.equal_rows.take().filter(|rows| self.has_rows(rows, snapshot));
         (self.equal_rows.is_some() || self.parts.iter().all(Part::has_copies))
+            && (self.dropped_blobs)
+                .is_sufficient(snapshot, self.parts.iter().flat_map(Part::list_dropped_rows))
+            && !matches!(&self.edit, TableEdit::Purge(edit) if !edit.is_applicable(snapshot))
             && self.base.as_ref().is_none_or(|base| base.is_verified(&self.list_rows(snapshot)))
             && !matches!(&self.edit, TableEdit::Restore(restoration) if !Arc::ptr_eq(&restoration.blocklist, &snapshot.blocklist))
     }
@@ -266,6 +283,9 @@ impl Change {
                     .auxiliary_files
                     .extend(compactions.iter().filter_map(PatchCompaction::get_file));
             }
+            TableEdit::Purge(edit) => {
+                proposal.auxiliary_files = edit.propose(snapshot, version, entry)
+            }
             TableEdit::Blocklist(compaction) => {
                 entry.blocklist_edits.extend(compaction.create_edit(snapshot));
                 proposal.auxiliary_files.push(compaction.file);
@@ -284,6 +304,7 @@ impl Change {
             key.propose(has_rows || matches!(mutation, Mutation::ReplaceValueKey), &mut proposal);
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
+        auxiliary_files.extend(&self.dropped_blobs.files);
         let mut change_blocklist = |ids: &[i64], new_entry| {
             entry.blocklist_edits.extend((!ids.is_empty()).then(|| {
                 BlocklistEdit::Append(Arc::new(BlocklistChange {
@@ -324,6 +345,9 @@ impl Change {
             let head = newest.as_deref().unwrap_or(snapshot);
             self.placement.place_segments(entry, Some(head), &*context.preloader);
         }
+        let shares_packs = self.parts.iter().any(Part::shares_packs);
+        let moved_segments = self.parts.iter().flat_map(Part::list_moved_segments);
+        self.dropped_blobs.propose_edit(snapshot, shares_packs, moved_segments, entry);
         proposal.finish_entry(snapshot)
     }
 

@@ -4,18 +4,19 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pinrank_core::{Error, ErrorCode, Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, FileId, Result, TableSchema};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use tokio::sync::OnceCell;
 
 use super::copies::RowCopies;
 use super::id_lookup::SegmentIds;
-use super::matches::RowMatches;
+use super::matches::{RowMatches, SegmentMatches};
 use super::proposal::Proposal;
 use crate::commit::rewrite::delegation::DelegatedUpload;
 use crate::commit::rewrite::{Transform, ValueSource};
 use crate::commit::validation::{check_staged_schema, parse_assignments};
 use crate::commit::{Mutation, TableWriter};
+use crate::dropped_blobs::DroppedRows;
 use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot, Tables};
@@ -224,6 +225,32 @@ impl Part {
 
     pub fn has_unusable_copies(&self) -> bool {
         matches!(&self.effect, Effect::Replace(copies) | Effect::Compact(copies) if copies.has_unusable_copy(&self.matches))
+    }
+
+    /// Returns the segments that a compaction removes, each with the rows that it drops.
+    pub fn list_dropped_rows(&self) -> Vec<DroppedRows> {
+        let Effect::Compact(copies) = &self.effect else { return Vec::new() };
+        let sources = copies.list_uncopied_rows(&self.matches).into_iter();
+        sources.map(|rows| (rows.entry, rows.positions)).collect()
+    }
+
+    /// Returns whether a copy may reference the same pack as another segment.
+    pub fn shares_packs(&self) -> bool {
+        match &self.effect {
+            Effect::Replace(copies) => copies.count_blob_segments(&self.matches) > 0,
+            Effect::Compact(copies) => copies.count_blob_segments(&self.matches) > 1,
+            _ => false,
+        }
+    }
+
+    /// Iterates over the segments of which an update copies every row with its blob handles.
+    pub fn list_moved_segments(&self) -> impl Iterator<Item = FileId> {
+        let keeps_blobs = matches!(&self.effect, Effect::Replace(copies) if copies.keeps_blobs);
+        let moved = self.matches.iter().filter(move |matches| {
+            keeps_blobs
+                && matches.list_positions().len() == u64::from(matches.entry.segment.row_count)
+        });
+        moved.map(SegmentMatches::get_segment_id)
     }
 
     /// Writes the missing copies. The matches must be prepared for `snapshot`.

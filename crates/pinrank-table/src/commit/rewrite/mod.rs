@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Int64Type;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pinrank_core::decoded_size::check_row_size;
 use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
@@ -22,9 +22,9 @@ use crate::commit::change::id_lookup::SegmentIds;
 use crate::commit::{
     LocalRowSource, RowAddress, RowSource, SliceReader, TableWriter, WriterContext,
 };
-use crate::compaction::{get_size_tier, move_blobs, read_pack_lists};
+use crate::compaction::{get_size_tier, move_blobs};
 use crate::patch::select_values;
-use crate::segment::{count_array_bytes, get_ids, run_cpu_task};
+use crate::segment::{count_array_bytes, get_ids, read_pack_lists, run_cpu_task};
 use crate::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, PatchValues, Segment, SegmentEntry, SegmentRef, Snapshot,
     write_segment,
@@ -184,8 +184,8 @@ async fn write_output(
             new_packs = move_blobs(storage, upload, schema, &mut batches, packs).await?
         }
     }
-    let pack_lists: Vec<_> = read_pack_lists(storage, source_segments).try_collect().await?;
-    let old_packs = pack_lists.iter().flat_map(|(_, usages)| usages).map(|usage| usage.pack);
+    let usages = read_pack_lists(storage, source_segments).map(|(_, usages)| usages).try_concat();
+    let old_packs = usages.await?.into_iter().map(|usage| usage.pack);
     let packs: Vec<FileRef> = old_packs.chain(new_packs.iter().copied()).collect();
     let ids = Vec::from_iter(batches.iter().flat_map(|batch| get_ids(schema, batch)).copied());
     let ids = run_cpu_task(size_of_val(&ids[..]) as u64, || Ok(Arc::new(SegmentIds::new(ids))));

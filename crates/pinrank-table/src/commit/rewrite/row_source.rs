@@ -49,6 +49,14 @@ pub trait RowSource: Send + Sync + 'static {
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>>;
 
+    /// Like [`Self::find_rows`] for the sorted and unique `ids`, but includes deleted rows.
+    async fn find_stored_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        ids: &[i64],
+    ) -> Result<Vec<RoaringBitmap>>;
+
     /// Like [`Self::find_rows`], for the `predicate` of a write, which may be a takedown.
     async fn find_written_rows(
         &self,
@@ -172,6 +180,20 @@ impl RowSource for LocalRowSource {
                 }
             };
             matches.push(positions - &*entry.deleted);
+        }
+        Ok(matches)
+    }
+
+    async fn find_stored_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        ids: &[i64],
+    ) -> Result<Vec<RoaringBitmap>> {
+        let mut matches = Vec::with_capacity(segments.len());
+        for reference in segments {
+            let (segment, _) = self.load_patched_segment(snapshot, reference.file.id).await?;
+            matches.push(segment.segment.find_ids(ids));
         }
         Ok(matches)
     }
