@@ -1,7 +1,7 @@
 //! Generates or loads vectors and indexes them.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use arrow::buffer::ScalarBuffer;
 use pinrank_core::{Metric, advise_huge_pages};
-use pinrank_index::{QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex};
+use pinrank_index::{QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex, VectorSource};
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
@@ -44,6 +44,9 @@ pub struct DatasetOptions {
     /// A float32 .npy file with the topic of each row [default: the nearest of some rows]
     #[arg(long)]
     topics: Option<PathBuf>,
+    /// Keeps the scan structures here, for later runs with the same rows and segments.
+    #[arg(long)]
+    structure_directory: Option<PathBuf>,
 }
 
 /// Rows, whose IDs are their indexes, and queries.
@@ -82,6 +85,13 @@ impl Dataset {
             let rows = start..row_count.min(start + segment_rows);
             let values = vectors.slice(start * dimension, rows.len() * dimension);
             let ids = rows.clone().map(|id| id as i64).collect();
+            let path =
+                options.structure_directory.as_ref().map(|path| path.join(start.to_string()));
+            if let Some(path) = path.as_ref().filter(|path| path.exists()) {
+                let (vectors, bytes) = (VectorSource::Memory(values), std::fs::read(path)?);
+                let index = SegmentIndex::from_structures(metric, dimension, vectors, ids, &bytes)?;
+                return Ok((rows, Arc::new(index)));
+            }
             let build_start = Instant::now();
             let flat = SegmentIndex::build(metric, dimension, values, ids);
             let build_time = build_start.elapsed();
@@ -100,10 +110,14 @@ impl Dataset {
                     index.memory_bytes() as f64 / rows.len() as f64,
                 );
             }
-            (rows, Arc::new(index))
+            if let Some(path) = path {
+                let mut file = File::create(path)?;
+                index.write_structures(&mut |bytes| file.write_all(bytes))?;
+            }
+            Ok((rows, Arc::new(index)))
         };
         let starts = (0..row_count).into_par_iter().step_by(segment_rows);
-        let segments = starts.map(build_segment).collect();
+        let segments = starts.map(build_segment).collect::<Result<_>>()?;
         let topics =
             options.topics.as_ref().map(|path| read_vectors(path, row_count)).transpose()?;
         Ok(Self { metric, dimension, vectors, queries, topics, segments })

@@ -3,6 +3,7 @@
 //! `cargo run --release -p pinrank-index --example scan_benchmark -- 500x1000 1x50 16x50:mixed`
 
 mod dataset;
+mod driver;
 mod new_filters;
 mod roofline;
 mod traffic;
@@ -17,6 +18,7 @@ use clap::Parser;
 use pinrank_index::{Kernel, ScanQuery, ScanTarget, Scanner};
 
 use self::dataset::{Dataset, DatasetOptions};
+use self::driver::{Driver, StaggeredDriver};
 use self::workload::{Queries, Workload};
 
 /// The allocator of the server.
@@ -30,6 +32,9 @@ struct Options {
     /// The number of scan threads [default: one for each available core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Spread each call's queries over one cycle of the segments, on one thread, as on a loaded node.
+    #[arg(long, conflicts_with = "threads")]
+    staggered: bool,
     /// The minimum measuring time for each workload.
     #[arg(long, default_value_t = 1.0)]
     seconds: f64,
@@ -39,7 +44,8 @@ struct Options {
     lockstep: bool,
     /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
     /// 5%, 50%, 1%, 85% and 15% in turn), :editors (40 filters, of which 32 match over half the
-    /// rows), :traffic (the new and recurring filters and deletions of pinrank-bench), :distant (similar queries, and a filter without their best 10%), :foreign (queries
+    /// rows), :traffic (the new and recurring filters and deletions of pinrank-bench), :node (the same, but
+    /// every sixth query is of a batch), :distant (similar queries, and a filter without their best 10%), :foreign (queries
     /// from another distribution), or :independent=RATE, :near=RATE, :excluded=RATE or :far=RATE (a
     /// new filter for each query: a range, and a list of topics with that relation to the query).
     #[arg(default_values = ["500x1000", "500x50", "16x50", "1x50"])]
@@ -48,11 +54,15 @@ struct Options {
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let thread_count = options.threads.unwrap_or_else(rayon::current_num_threads);
+    let default_count = if options.staggered { 1 } else { rayon::current_num_threads() };
+    let thread_count = options.threads.unwrap_or(default_count);
+    let create_driver = || match options.staggered {
+        true => Driver::Staggered(StaggeredDriver::new()),
+        false => Driver::Simultaneous(Scanner::new(thread_count)),
+    };
     let dataset = Dataset::create(&options.dataset)?;
-    let scanner = Scanner::new(thread_count);
     if options.lockstep {
-        return run_requested_calls(&scanner, &dataset, &options.workloads);
+        return run_requested_calls(create_driver, &dataset, &options.workloads);
     }
     println!("kernel {}, {thread_count} threads", Kernel::get_default());
     roofline::print_limits(thread_count, &dataset);
@@ -61,54 +71,57 @@ fn main() -> Result<()> {
     for workload in &options.workloads {
         let duration = Duration::from_secs_f64(options.seconds);
         let queries = workload.create_queries(&dataset, &attributes);
-        measure_workload(&scanner, thread_count, &dataset, (workload, queries), duration)?;
+        measure_workload(create_driver(), thread_count, &dataset, (workload, queries), duration)?;
     }
     Ok(())
 }
 
 /// Prints, for each workload index on standard input, a call's seconds and a hash of its hits.
-fn run_requested_calls(scanner: &Scanner, dataset: &Dataset, workloads: &[Workload]) -> Result<()> {
+fn run_requested_calls(
+    create_driver: impl Fn() -> Driver,
+    dataset: &Dataset,
+    workloads: &[Workload],
+) -> Result<()> {
     let attributes = Default::default();
     let queries = workloads.iter().map(|workload| workload.create_queries(dataset, &attributes));
     let (queries, mut calls) = (Vec::from_iter(queries), Vec::new());
     for (queries, workload) in queries.iter().zip(workloads) {
-        check_first_query(scanner, queries, workload.query_count)?;
-        calls.push(queries.iter_calls(workload.query_count));
+        check_first_query(queries, workload.query_count)?;
+        calls.push((create_driver(), queries.iter_calls(workload.query_count)));
     }
     println!("ready");
     for line in std::io::stdin().lines() {
-        let calls = calls.get_mut(line?.parse::<usize>()?).context("no workload has this index")?;
-        let (call, start) = (calls.next().expect("calls never end"), Instant::now());
-        let results = scanner.rank(&call);
-        let (seconds, mut hasher) = (start.elapsed().as_secs_f64(), DefaultHasher::new());
+        let (driver, calls) =
+            calls.get_mut(line?.parse::<usize>()?).context("no workload has this index")?;
+        let (time, results) = driver.run_call(calls.next().expect("calls never end"));
+        let (seconds, mut hasher) = (time.as_secs_f64(), DefaultHasher::new());
         results.iter().flatten().for_each(|hit| (hit.id, hit.score.to_bits()).hash(&mut hasher));
         println!("{seconds} {}", hasher.finish());
     }
     Ok(())
 }
 
-fn check_first_query(scanner: &Scanner, queries: &Queries, query_count: usize) -> Result<()> {
+fn check_first_query(queries: &Queries, query_count: usize) -> Result<()> {
     let first_call = queries.iter_calls(query_count).next().expect("calls never end");
-    let ids = Vec::from_iter(scanner.rank(&first_call)[0].iter().map(|hit| hit.id));
+    let ids =
+        Vec::from_iter(Scanner::rank_on_current_thread(&first_call)[0].iter().map(|hit| hit.id));
     ensure!(ids == queries.expected_ids, "query 0 differs from brute force");
     Ok(())
 }
 
 fn measure_workload(
-    scanner: &Scanner,
+    mut driver: Driver,
     thread_count: usize,
     dataset: &Dataset,
     (workload, queries): (&Workload, Queries),
     duration: Duration,
 ) -> Result<()> {
-    check_first_query(scanner, &queries, workload.query_count)?;
+    check_first_query(&queries, workload.query_count)?;
     let counter_names = ["refined_rows", "rescored_rows", "threshold_retries"];
     let initial_counts = counter_names.map(read_counter);
     let (start, mut seconds) = (Instant::now(), Vec::new());
     for batch in queries.iter_calls(workload.query_count) {
-        let call_start = Instant::now();
-        scanner.rank(&batch);
-        seconds.push(call_start.elapsed().as_secs_f64());
+        seconds.push(driver.run_call(batch).0.as_secs_f64());
         if seconds.len() >= 3 && start.elapsed() >= duration {
             break;
         }
@@ -129,7 +142,9 @@ fn measure_workload(
         refined / total_queries,
         rescored / total_queries,
     );
-    if queries.has_new_filters() {
+    if let Driver::Simultaneous(scanner) = &driver
+        && queries.has_new_filters()
+    {
         let ratio = compare_with_unfiltered(scanner, &queries, workload.query_count);
         println!("  {ratio:.2} times the same calls without filters");
     }

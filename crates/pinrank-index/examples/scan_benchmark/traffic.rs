@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pinrank_core::{KeyCondition, KeyPage};
-use pinrank_index::{ScanQuery, Scanner};
+use pinrank_index::{ScanQuery, ScanTarget, Scanner};
 use rand::prelude::*;
 
-use crate::dataset::Dataset;
+use crate::dataset::{Dataset, compute_norm};
 use crate::new_filters::{AGENCY_COUNT, Attributes, DAY_COUNT};
 
 const CLEARED_RATE: f64 = 0.85;
@@ -15,6 +15,9 @@ const NEW_FILTER_SHARE: f64 = 0.6;
 /// The share of the queries whose `k` is up to four times the workload's.
 const LARGE_K_SHARE: f64 = 0.05;
 const SELECTIVITIES: [f64; 2] = [0.001, 0.9];
+/// One query in this many is of a batch, whose `k` is this many times that of a search.
+const BATCH_QUERY_INTERVAL: usize = 6;
+const BATCH_K_RATIO: usize = 8;
 
 /// Returns attributes in which one agency owns all rows of most topics.
 pub fn generate_attributes(dataset: &Dataset) -> Attributes {
@@ -38,7 +41,8 @@ pub fn add_conditions(
     attributes: &Attributes,
     queries: &mut [ScanQuery],
 ) -> Vec<Option<Arc<KeyCondition>>> {
-    let (rng, scanner) = (&mut SmallRng::seed_from_u64(7), Scanner::new(1));
+    let (rng, scanner) =
+        (&mut SmallRng::seed_from_u64(7), Scanner::new(rayon::current_num_threads()));
     let best_hits = scanner.rank(queries);
     let mut conditions = Vec::new();
     for (query, hits) in queries.iter_mut().zip(best_hits) {
@@ -58,6 +62,28 @@ pub fn add_conditions(
     // This evaluates the recurring filters.
     scanner.rank(queries);
     conditions
+}
+
+/// Replaces some `queries` and their `conditions` by unfiltered queries that resemble rows.
+pub fn add_batch_queries(
+    dataset: &Dataset,
+    (targets, k): (&Arc<[ScanTarget]>, usize),
+    queries: &mut [ScanQuery],
+    conditions: &mut [Option<Arc<KeyCondition>>],
+) {
+    let (mut rng, dimension) = (SmallRng::seed_from_u64(8), dataset.dimension);
+    for (query, condition) in
+        queries.iter_mut().zip(conditions).skip(1).step_by(BATCH_QUERY_INTERVAL)
+    {
+        let row =
+            &dataset.vectors[rng.random_range(0..dataset.row_count()) * dimension..][..dimension];
+        let amplitude = 0.3 * compute_norm(row) / (dimension as f32).sqrt();
+        let vector =
+            row.iter().map(|value| value + amplitude * rng.random_range(-1.0..1.0)).collect();
+        *query =
+            ScanQuery { vector, k: BATCH_K_RATIO * k, min_score: None, targets: targets.clone() };
+        *condition = None;
+    }
 }
 
 /// `correlation` is the agency of the query's best row, and whether the filter should select it.

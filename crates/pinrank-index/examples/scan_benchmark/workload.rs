@@ -32,7 +32,8 @@ enum Variant {
     Masked(f64),
     Mixed,
     Editors,
-    Traffic,
+    /// If `true`, some of the queries are those of batches.
+    Traffic(bool),
     Distant,
     Foreign,
     /// A new filter for each query of each call, with this fraction of the rows.
@@ -50,7 +51,8 @@ impl FromStr for Workload {
             ("deleted", rate) => Variant::Masked(1.0 - rate.parse::<f64>()?),
             ("mixed", "") => Variant::Mixed,
             ("editors", "") => Variant::Editors,
-            ("traffic", "") => Variant::Traffic,
+            ("traffic", "") => Variant::Traffic(false),
+            ("node", "") => Variant::Traffic(true),
             ("distant", "") => Variant::Distant,
             ("foreign", "") => Variant::Foreign,
             (correlation, rate) if !rate.is_empty() => {
@@ -123,12 +125,13 @@ impl Workload {
                 (0..EDITOR_FILTER_COUNT).map(get_editor_filter_rate).map(select_randomly).collect()
             }
             Variant::Foreign | Variant::New(..) => [1.0].map(select_randomly).into(),
-            Variant::Traffic => [LIVE_RATE].map(select_randomly).into(),
+            Variant::Traffic(_) => [LIVE_RATE].map(select_randomly).into(),
             Variant::Distant => vec![select_distant_rows(dataset, &center)],
         };
         let total_count = vectors.len().max(self.query_count);
         let targets: Vec<_> = selections.iter().map(|rows| create_targets(dataset, rows)).collect();
-        let inputs = vectors.into_iter().zip(targets.into_iter().cycle()).cycle().take(total_count);
+        let inputs =
+            vectors.into_iter().zip(targets.iter().cloned().cycle()).cycle().take(total_count);
         let mut queries = Vec::from_iter(inputs.map(|(vector, targets)| ScanQuery {
             vector,
             k: self.k,
@@ -143,10 +146,19 @@ impl Workload {
                 };
                 Some((attributes, queries.iter().map(create).map(Arc::new).map(Some).collect()))
             }
-            Variant::Traffic => {
+            Variant::Traffic(has_batches) => {
                 let attributes =
                     attributes[1].get_or_init(|| traffic::generate_attributes(dataset));
-                Some((attributes, traffic::add_conditions(attributes, &mut queries)))
+                let mut conditions = traffic::add_conditions(attributes, &mut queries);
+                if has_batches {
+                    traffic::add_batch_queries(
+                        dataset,
+                        (&targets[0], self.k),
+                        &mut queries,
+                        &mut conditions,
+                    );
+                }
+                Some((attributes, conditions))
             }
             _ => None,
         };
