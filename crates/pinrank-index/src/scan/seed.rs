@@ -28,8 +28,8 @@ const PREFETCH_ROWS: usize = TILE_ROWS;
 /// The seeding of one scan, which any number of threads share. No thread waits for another's task:
 /// a late seed only raises a threshold later.
 pub struct Seeder {
-    /// The index of a pass, and that of a line of its members.
-    tasks: Vec<(usize, usize)>,
+    /// The index of a pass, and those of up to [`LINE_LANES`] of its members.
+    tasks: Vec<(usize, Vec<usize>)>,
     next_task: AtomicUsize,
     /// For each query, the fraction of its matches in the segment that belongs to its seed.
     fractions: Vec<f64>,
@@ -43,37 +43,37 @@ impl Seeder {
             let Some(Prefilter::Clusters(_)) = pass.prefilter.as_deref() else { continue };
             let members = (pass.groups.iter())
                 .flat_map(|group| group.members.iter().map(|member| (member, group.density)));
+            let mut indexes = Vec::new();
             for (index, (member, density)) in members.enumerate() {
                 let row_count = claim_seed_rows(collectors[member.query_index]);
                 if row_count > 0 {
                     let match_count = density * pass.codes.row_count() as f64;
                     fractions[member.query_index] = f64::min(row_count as f64 / match_count, 1.0);
-                    tasks.push((pass_index, index / LINE_LANES));
+                    indexes.push(index);
                 }
             }
+            tasks.extend(indexes.chunks(LINE_LANES).map(|indexes| (pass_index, indexes.to_vec())));
         }
-        tasks.dedup();
         Self { tasks, next_task: AtomicUsize::new(0), fractions }
     }
 
     /// Runs tasks until none is left.
     pub fn run_tasks(&self, kernel: Kernel, passes: &[Pass], collectors: &[&Collector]) {
-        while let Some(&(pass_index, line)) =
+        while let Some((pass_index, indexes)) =
             self.tasks.get(self.next_task.fetch_add(1, Ordering::Relaxed))
         {
-            let (pass, mut chunk) = (&passes[pass_index], PairChunk::zeroed());
+            let (pass, mut chunk) = (&passes[*pass_index], PairChunk::zeroed());
             let encoded = pass.encode_queries(kernel, collectors);
             let (Some(Prefilter::Clusters(clusters)), Some(PrefilterQueries::Clusters(queries))) =
                 (pass.prefilter.as_deref(), &encoded.prefilter)
             else {
                 unreachable!("only passes over clusters are seeded")
             };
-            let members = &encoded.members[line * LINE_LANES..];
-            let members = &members[..members.len().min(LINE_LANES)];
+            let members = &Vec::from_iter(indexes.iter().map(|&index| &encoded.members[index]));
             let (slots, ends) = kernel.vectorize(
                 #[inline(always)]
                 |kernel| {
-                    let rankings = clusters.rank_clusters(kernel, queries, line);
+                    let rankings = clusters.rank_clusters(kernel, queries, indexes);
                     self.list_slots((pass, clusters), members, rankings)
                 },
             );
@@ -93,7 +93,7 @@ impl Seeder {
     fn list_slots(
         &self,
         (pass, clusters): (&Pass, &ClusterCodes),
-        members: &[EncodedMember],
+        members: &[&EncodedMember],
         rankings: [ClusterRanking; LINE_LANES],
     ) -> (Vec<u32>, Vec<usize>) {
         // The selected and the other slots that a seed covers, if the masks are independent of it.
@@ -101,9 +101,7 @@ impl Seeder {
             (self.fractions[member.member.query_index] * pass.codes.row_count() as f64).ceil()
                 as usize
         };
-        for (member, ranking) in
-            iter::zip(members, &rankings).filter(|item| count_slots(item.0) > 0)
-        {
+        for (member, ranking) in iter::zip(members, &rankings) {
             let (selection, mut slot_count) = (pass.groups[member.group_index].get_selection(), 0);
             for cluster in ranking.clone() {
                 let slots = clusters.get_best_slots(cluster, MAX_OVERSHOOT * count_slots(member));

@@ -6,10 +6,9 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 
 use super::kmeans::MAX_CLUSTER_COUNT;
-use super::lanes::{compute_lanes, select_max};
-use super::queries::QueryLanes;
+use super::lanes::{Lanes, compute_lanes, select_max};
 use super::{ClusterCodes, ClusterQueries};
-use crate::kernel::{Kernel, LINE_LANES, PRODUCT_ROWS};
+use crate::kernel::{GROUP_DIMENSIONS, Kernel, LINE_LANES, PRODUCT_ROWS};
 
 /// A ranking holds the best cluster of each residue class of this modulus. Similar clusters are
 /// adjacent, so the best few are rarely in one class.
@@ -37,23 +36,35 @@ impl Iterator for ClusterRanking {
 }
 
 impl ClusterCodes {
-    /// Returns the ranking of each query in one `line` of `queries`.
+    /// Returns the ranking of each of `queries` at up to [`LINE_LANES`] `indexes`.
     #[inline(always)]
     pub fn rank_clusters(
         &self,
         kernel: Kernel,
         queries: &ClusterQueries,
-        line: usize,
+        indexes: &[usize],
     ) -> [ClusterRanking; LINE_LANES] {
-        let QueryLanes { centroid_weights: [dot_weights, bias_weights, _], zero_dots, .. } =
-            &queries.lanes[line];
+        // Few of a scan's queries are new, so they move into one line.
+        let (mut dot_weights, mut bias_weights) = (Lanes::default(), Lanes::default());
+        let (mut zero_dots, mut columns) = ([0; LINE_LANES], queries.get_columns(0).to_vec());
+        for (output_lane, index) in indexes.iter().enumerate() {
+            let (line, lane) = (index / LINE_LANES, index % LINE_LANES);
+            let lanes = &queries.lanes[line];
+            dot_weights[output_lane] = lanes.centroid_weights[0][lane];
+            bias_weights[output_lane] = lanes.centroid_weights[1][lane];
+            zero_dots[output_lane] = lanes.zero_dots[lane];
+            for (output, column) in columns.iter_mut().zip(queries.get_columns(line)) {
+                output.0.as_chunks_mut::<GROUP_DIMENSIONS>().0[output_lane] =
+                    column.0.as_chunks().0[lane];
+            }
+        }
         let mut best_scores = [[f32::NEG_INFINITY; LINE_LANES]; CLASS_COUNT];
         for start in (0..self.cluster_count()).step_by(PRODUCT_ROWS) {
             self.centroids.prefetch_centroids(start + 2 * PRODUCT_ROWS, PRODUCT_ROWS);
             let indexes: [_; PRODUCT_ROWS] =
                 array::from_fn(|row| (start + row).min(self.cluster_count() - 1));
             let rows = indexes.map(|index| cast_slice(self.centroids.get_lines(index)));
-            let dots = kernel.multiply_columns(rows, queries.get_columns(line));
+            let dots = kernel.multiply_columns(rows, &columns);
             for (dots, index) in dots.iter().zip(indexes) {
                 let (terms, best) =
                     (self.centroids.terms[index], &mut best_scores[index % CLASS_COUNT]);
