@@ -100,7 +100,7 @@ fn check_cluster_bounds(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) {
                 let mut words = vec![0; clusters.tile_count()];
                 visit_bounds(kernel, (&clusters, words.len()), (query, threshold), |mut bounds| {
                     bounds.force_stage(stage_index);
-                    list_cluster_survivors(bounds, &mut words);
+                    list_cluster_survivors(kernel, bounds, &mut words);
                 });
                 let is_lost = |&position: &usize| {
                     scores[position] >= threshold

@@ -4,8 +4,8 @@ use std::array;
 
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, FloatLanes, GROUP_DIMENSIONS, InstructionSet, Kernel,
-    LINE_LANES, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, ResidualQueries, ResidualQuery,
-    ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TILE_ROWS, Tile, TileQuery,
+    LINE_LANES, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
+    ResidualQuery, ResidualTile, SCORE_LANES, StagedMembers, Step, TILE_ROWS, Tile, TileQuery,
     TileTerms, WIDE_STEPS, locate_row, write_tile_row,
 };
 use crate::mask::iter_set_bits;
@@ -130,13 +130,13 @@ pub fn scan_residuals(
     queries: &ResidualQueries,
     members: &StagedMembers,
     words: &mut [u64],
-    mut prefetcher: StepPrefetcher,
+    (upcoming, _): (&[Line], &mut [Line]),
 ) {
-    prefetcher.prefetch_steps(members.step_count);
+    prefetch_elements(upcoming);
     for (index, (word, &member)) in
         words.iter_mut().zip(&members.members[..members.count]).enumerate()
     {
-        let stage_index = members.get_stage_index(index);
+        let stage_index = members.get_stage_index(index, QUERY_GROUP);
         let ResidualQuery { terms, codes, min_keys } = queries.get_query(member, stage_index);
         let steps = &tile.steps[..queries.step_counts[stage_index] - WIDE_STEPS];
         let wide_dots = multiply_tile(tile.wide_groups.as_flattened(), bytemuck::cast_slice(codes));
@@ -146,8 +146,8 @@ pub fn scan_residuals(
         *word = pack_bits(|row| {
             let (dot, scale) = (dots[locate_row(row)], tile.scales.0[row]);
             let key = multiply_fraction(dot.wrapping_add(terms.initial_dot as i16), scale)
-                .saturating_add(multiply_fraction(terms.bias_weights[0], tile.biases.0[row]))
-                .saturating_add(multiply_fraction(terms.error_weights[0], errors.0[row]));
+                .saturating_add(multiply_fraction(terms.bias_weights as i16, tile.biases.0[row]))
+                .saturating_add(multiply_fraction(terms.error_weights as i16, errors.0[row]));
             key >= min_keys[scale as usize % MAX_TILE_CLUSTERS]
         });
     }
@@ -159,7 +159,7 @@ pub fn list_staged_members(
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    sort_members(stages, step_counts, output, |line, stage_index| {
+    sort_members(stages, (step_counts, QUERY_GROUP), output, |line, stage_index| {
         u16::from_le_bytes(bytemuck::cast::<_, [u64; 2]>(*line).map(|octet| {
             let bits = u64::from_le(octet) >> stage_index & LOW_BITS;
             (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
@@ -171,7 +171,7 @@ pub fn list_staged_members(
 #[inline(always)]
 pub fn sort_members(
     stages: &[[u8; LINE_LANES]],
-    step_counts: &[usize],
+    (step_counts, group_size): (&[usize], usize),
     output: &mut StagedMembers,
     find_members: impl Fn(&[u8; LINE_LANES], usize) -> u16,
 ) {
@@ -202,7 +202,7 @@ pub fn sort_members(
                     (count + byte.count_ones() as usize, starts.wrapping_add(8 * LOW_BITS));
             }
         }
-        output.count_members(count - output.count, step_count);
+        output.count_members(count - output.count, step_count, group_size);
     }
 }
 

@@ -3,8 +3,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{GROUP_DIMENSIONS, GROUP_LINES, QUERY_GROUP, TILE_ROWS};
-use crate::memory::{LINE_BYTES, Line, prefetch_element, prefetch_elements};
+use super::{GROUP_DIMENSIONS, GROUP_LINES, TILE_ROWS};
+use crate::memory::{LINE_BYTES, Line};
 
 /// The axes whose 4-bit codes share a 32-bit lane. The low nibbles hold the first four.
 pub const STEP_AXES: usize = 2 * GROUP_DIMENSIONS;
@@ -48,13 +48,20 @@ pub struct ResidualTile<'a> {
     pub steps: &'a [Step],
 }
 
-/// A query's terms for one stage. Each weight is repeated, so that it is broadcast by a load.
+/// A query's terms for one stage. Each weight is 16 bits twice, so that it is broadcast by a load.
 #[derive(Clone, Copy, Zeroable)]
 pub struct StageTerms {
-    /// Cancels the zero point of the codes, and covers the query's quantization error.
+    /// Cancels the zero point of the codes, and covers the query's quantization error. It is like a
+    /// weight for a kernel with narrow sums.
     pub initial_dot: i32,
-    pub bias_weights: [i16; 2],
-    pub error_weights: [i16; 2],
+    pub bias_weights: i32,
+    pub error_weights: i32,
+}
+
+/// Returns the low 16 bits of `value` in both halves.
+#[inline(always)]
+pub fn repeat_low_half(value: i32) -> i32 {
+    value << 16 | value & 0xFFFF
 }
 
 /// Quantized queries with their thresholds for one tile.
@@ -63,7 +70,8 @@ pub struct ResidualQueries<'a> {
     /// The steps of each stage, with those of the wide axes.
     pub step_counts: &'a [usize],
     terms: &'a [[StageTerms; MAX_STAGE_COUNT]],
-    /// For each query and each step, its signed codes.
+    /// For each query and each step, its signed codes. For a kernel with narrow sums, each pair of codes
+    /// is repeated.
     codes: &'a [[i32; 2]],
     code_stride: usize,
     /// From the multiple of `min_key_stride` of each query, its minimum key for each cluster.
@@ -79,8 +87,8 @@ pub struct ResidualQuery<'a> {
     pub min_keys: &'a [i16; MAX_TILE_CLUSTERS],
 }
 
-/// The queries for which a tile is bounded, by decreasing stage. Each group of [`QUERY_GROUP`] is
-/// bounded at the stage of its first.
+/// The queries for which a tile is bounded, by decreasing stage. Each group of
+/// [`super::Kernel::get_residual_group_size`] is bounded at the stage of its first.
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct StagedMembers {
@@ -106,16 +114,16 @@ impl StagedMembers {
 
     /// Counts `member_count` more members, whose stage has `step_count` steps.
     #[inline(always)]
-    pub fn count_members(&mut self, member_count: usize, step_count: usize) {
-        let previous_groups = self.count.div_ceil(QUERY_GROUP);
+    pub fn count_members(&mut self, member_count: usize, step_count: usize, group_size: usize) {
+        let previous_groups = self.count.div_ceil(group_size);
         self.count += member_count;
-        self.step_count += (self.count.div_ceil(QUERY_GROUP) - previous_groups) * step_count;
+        self.step_count += (self.count.div_ceil(group_size) - previous_groups) * step_count;
     }
 
     /// Returns the stage at which the member at `index` is bounded.
     #[inline(always)]
-    pub fn get_stage_index(&self, index: usize) -> usize {
-        let member = self.members[index / QUERY_GROUP * QUERY_GROUP];
+    pub fn get_stage_index(&self, index: usize, group_size: usize) -> usize {
+        let member = self.members[index / group_size * group_size];
         self.stage_bits[usize::from(member)].trailing_zeros() as usize
     }
 }
@@ -133,11 +141,11 @@ impl<'a> ResidualQueries<'a> {
     #[inline(always)]
     pub fn new(
         step_counts: &'a [usize],
-        (terms, codes): (&'a [[StageTerms; MAX_STAGE_COUNT]], &'a [[i32; 2]]),
+        terms: &'a [[StageTerms; MAX_STAGE_COUNT]],
+        (codes, code_stride): (&'a [[i32; 2]], u16),
         (min_keys, min_key_stride): (&'a [i16], u32),
     ) -> Self {
-        let (code_stride, min_key_stride) =
-            (step_counts[step_counts.len() - 1] as u16 as usize, min_key_stride as usize);
+        let (code_stride, min_key_stride) = (code_stride as usize, min_key_stride as usize);
         let terms = &terms[..terms.len().clamp(1, MAX_STAGED_MEMBERS)];
         assert!(terms.len() * code_stride <= codes.len());
         assert!((terms.len() - 1) * min_key_stride + MAX_TILE_CLUSTERS <= min_keys.len());
@@ -164,86 +172,3 @@ impl<'a> ResidualQueries<'a> {
 pub const fn locate_row(row: usize) -> usize {
     row / 32 * 32 + row / 4 % 2 * 16 + row % 32 / 8 * 4 + row % 4
 }
-
-/// Spreads the prefetches of some lines evenly over the steps of a kernel. A burst would stall it.
-pub struct StepPrefetcher<'a> {
-    bytes: &'a [u8],
-    offset: usize,
-    /// The bytes for each quarter of a step: at most one line.
-    stride: usize,
-}
-
-impl<'a> StepPrefetcher<'a> {
-    /// Prepares to prefetch `lines` in `step_count` steps of a group of members.
-    #[inline(always)]
-    pub fn new(lines: &'a [Line], step_count: usize) -> Self {
-        let (burst, lines) = lines.split_at(lines.len().saturating_sub(GROUP_LINES * step_count));
-        prefetch_elements(burst);
-        let quarter_count = (GROUP_LINES * step_count).max(1) as u32;
-        let stride = ((lines.len() * LINE_BYTES) as u32).div_ceil(quarter_count) as usize;
-        Self { bytes: bytemuck::cast_slice(lines), offset: 0, stride }
-    }
-
-    /// Returns whether a step has at most one line. Repeating its prefetch would then cost more than
-    /// the short bursts of [`Self::prefetch_steps`].
-    #[inline(always)]
-    pub fn is_sparse(&self) -> bool {
-        GROUP_LINES * self.stride <= LINE_BYTES
-    }
-
-    /// Advances by `step_count` steps.
-    #[inline(always)]
-    pub fn prefetch_steps(&mut self, step_count: usize) {
-        let start = self.offset.next_multiple_of(LINE_BYTES);
-        self.offset += GROUP_LINES * self.stride * step_count;
-        (start..self.offset)
-            .step_by(LINE_BYTES)
-            .for_each(|offset| prefetch_element(self.bytes, offset));
-    }
-
-    /// Advances by `quarter_count` quarters of a step.
-    #[inline(always)]
-    pub fn prefetch_quarters(&mut self, quarter_count: usize) {
-        for _ in 0..quarter_count {
-            prefetch_element(self.bytes, self.offset);
-            self.offset += self.stride;
-        }
-    }
-}
-
-/// Calls `$function::<COUNT, PREFETCHES>` for each group of `COUNT` of `$members`, with the tile, the
-/// group's queries, its stage index and step count, its `$words` and the prefetcher, which it must
-/// advance if `PREFETCHES` is 1.
-macro_rules! bound_member_groups {
-    ($function:ident, $tile:expr, $queries:expr, $members:expr, $words:expr, $prefetcher:expr) => {{
-        let prefetcher = &mut { $prefetcher };
-        let (members, words) = (&$members.members[..$members.count], &mut $words[..$members.count]);
-        let mut start = 0;
-        while start < members.len() {
-            let stage_index = $members.get_stage_index(start);
-            let stage = (stage_index, $queries.step_counts[stage_index]);
-            macro_rules! bound_group {
-                ($count:expr, $prefetches:expr) => {{
-                    let mut group = [$queries.get_query(members[start], stage_index); $count];
-                    for index in 1..group.len() {
-                        group[index] = $queries.get_query(members[start + index], stage_index);
-                    }
-                    let words = &mut words[start..start + $count].as_chunks_mut().0[0];
-                    $function::<{ $count }, $prefetches>($tile, group, stage, words, prefetcher);
-                }};
-            }
-            match members.len() - start {
-                1 => bound_group!(1, 1),
-                2 => bound_group!(2, 1),
-                3 => bound_group!(3, 1),
-                _ if prefetcher.is_sparse() => {
-                    prefetcher.prefetch_steps(stage.1);
-                    bound_group!(QUERY_GROUP, 0)
-                }
-                _ => bound_group!(QUERY_GROUP, 1),
-            }
-            start += QUERY_GROUP;
-        }
-    }};
-}
-pub(super) use bound_member_groups;

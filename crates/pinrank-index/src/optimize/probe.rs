@@ -54,7 +54,7 @@ pub fn list_survivors(
         }
         Prefilter::Clusters(clusters) => {
             visit_bounds(kernel, (clusters, tile_count), (query, threshold), |bounds| {
-                list_cluster_survivors(bounds, &mut words)
+                list_cluster_survivors(kernel, bounds, &mut words)
             });
         }
     }
@@ -90,10 +90,10 @@ pub fn visit_bounds(
 }
 
 /// Sets `words` to the rows of each tile that survive the `bounds` of one query.
-pub fn list_cluster_survivors(mut bounds: BlockBounds, words: &mut [u64]) {
+pub fn list_cluster_survivors(kernel: Kernel, mut bounds: BlockBounds, words: &mut [u64]) {
     let mut kept_words = Vec::new();
     for tile_index in bounds.list_tiles() {
-        bounds.bound_rows((tile_index, &[]), |_| u64::MAX, &mut kept_words);
+        bounds.bound_rows(kernel, (tile_index, &[]), |_| u64::MAX, &mut kept_words);
         words[tile_index] = kept_words.pop().map_or(0, |(_, word)| word);
     }
 }
@@ -141,7 +141,7 @@ impl Probe {
                 ((clusters, clusters.tile_count()), (&frame.transform_query(vector), *threshold));
             let words = &mut vec![0; clusters.tile_count()];
             visit_bounds(Kernel::get_default(), tiles, query, |bounds| {
-                list_cluster_survivors(bounds, words)
+                list_cluster_survivors(Kernel::get_default(), bounds, words)
             })
             .axis_count
         };

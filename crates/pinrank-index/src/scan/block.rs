@@ -39,6 +39,7 @@ pub trait TileFilter {
     /// `upcoming_tile`, and calls `start_step` once for each step.
     fn filter_tile(
         &mut self,
+        kernel: Kernel,
         tile_index: usize,
         upcoming_tile: Option<usize>,
         output: &mut Survivors,
@@ -96,8 +97,9 @@ impl<'a> BlockScanner<'a> {
         for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
             self.kernel.vectorize(
                 #[inline(always)]
-                |_| {
+                |kernel| {
                     self.filter_strip(
+                        kernel,
                         block,
                         &mut filter,
                         strip,
@@ -129,6 +131,7 @@ impl<'a> BlockScanner<'a> {
     #[inline(always)]
     fn filter_strip(
         &mut self,
+        kernel: Kernel,
         block: &Block,
         filter: &mut impl TileFilter,
         strip: &[usize],
@@ -144,6 +147,7 @@ impl<'a> BlockScanner<'a> {
                 .for_each(|words| prefetch_for_later(words));
             let prefetch_rows = || block.codes.prefetch_rows(steps.next().unwrap_or_default());
             filter.filter_tile(
+                kernel,
                 tile_index,
                 upcoming_tiles.next(),
                 &mut self.survivors,

@@ -119,6 +119,7 @@ impl TileFilter for ClusterFilter<'_> {
     #[inline(always)]
     fn filter_tile(
         &mut self,
+        kernel: Kernel,
         tile_index: usize,
         upcoming_tile: Option<usize>,
         output: &mut Survivors,
@@ -128,7 +129,7 @@ impl TileFilter for ClusterFilter<'_> {
         let upcoming = self.bounds.get_tile_lines(upcoming_tile.unwrap_or(tile_index));
         let get_selection = |member| self.block.get_selection(member, tile_index);
         self.kept_words.clear();
-        self.bounds.bound_rows((tile_index, upcoming), get_selection, &mut self.kept_words);
+        self.bounds.bound_rows(kernel, (tile_index, upcoming), get_selection, &mut self.kept_words);
         if !self.kept_words.is_empty() {
             output.append_words(tile_index, &self.kept_words);
         }

@@ -14,7 +14,6 @@ use crate::memory::{Line, prefetch_elements};
 const MAX_PARTS: usize = 8;
 
 pub struct FlatFilter<'a> {
-    kernel: Kernel,
     block: &'a Block<'a>,
     /// If set, the block's tiles are consecutive.
     nibbles: Option<&'a NibbleCodes>,
@@ -36,7 +35,6 @@ impl<'a> FlatFilter<'a> {
         let precision = if nibbles.is_some() { Precision::Half } else { Precision::Full };
         let matrices = QueryMatrices::new(kernel, (group_count, precision.get_zero_point()), codes);
         Self {
-            kernel,
             block,
             nibbles,
             queries,
@@ -93,12 +91,13 @@ impl TileFilter for FlatFilter<'_> {
     #[inline(always)]
     fn filter_tile(
         &mut self,
+        kernel: Kernel,
         tile_index: usize,
         upcoming_tile: Option<usize>,
         output: &mut Survivors,
         mut start_step: impl FnMut(),
     ) {
-        let Self { kernel, block, nibbles, .. } = *self;
+        let Self { block, nibbles, .. } = *self;
         let tile = match nibbles {
             Some(nibbles) => {
                 nibbles.load_tile(kernel, block.locate_tile(tile_index), &mut self.buffer)

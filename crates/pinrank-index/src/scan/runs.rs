@@ -12,7 +12,6 @@ use crate::memory::prefetch_elements;
 
 /// Filters a block of consecutive tiles. Its tile indexes are those of the segment's tiles of runs.
 pub struct RunFilter<'a> {
-    kernel: Kernel,
     block: &'a Block<'a>,
     codes: &'a RunCodes,
     /// The block's tiles of rows whose runs have not all been filtered, by index in the segment.
@@ -25,15 +24,9 @@ pub struct RunFilter<'a> {
 }
 
 impl<'a> RunFilter<'a> {
-    pub fn new(
-        kernel: Kernel,
-        block: &'a Block<'a>,
-        codes: &'a RunCodes,
-        queries: &'a [TileQuery<'a>],
-    ) -> Self {
+    pub fn new(block: &'a Block<'a>, codes: &'a RunCodes, queries: &'a [TileQuery<'a>]) -> Self {
         let row_tiles = block.locate_tile(0)..block.locate_tile(block.tile_count());
         Self {
-            kernel,
             block,
             codes,
             row_tiles,
@@ -60,13 +53,14 @@ impl TileFilter for RunFilter<'_> {
     #[inline(always)]
     fn filter_tile(
         &mut self,
+        kernel: Kernel,
         tile_index: usize,
         _upcoming_tile: Option<usize>,
         output: &mut Survivors,
         mut start_step: impl FnMut(),
     ) {
         start_step();
-        let Self { kernel, block, codes, .. } = *self;
+        let Self { block, codes, .. } = *self;
         // A block has few tiles of runs, so prefetching continues into the next block.
         let upcoming =
             codes.prefetch_terms((tile_index + PREFETCH_DISTANCE).min(codes.tile_count() - 1));

@@ -246,7 +246,7 @@ impl<'a> Worker<'a> {
             }
             Some((Prefilter::Runs(runs), PrefilterQueries::Codes(codes))) => {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
-                block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
+                block_scanner.scan_block(&block, RunFilter::new(&block, runs, &queries))
             }
             Some((Prefilter::Clusters(clusters), PrefilterQueries::Clusters(queries))) => {
                 let filter = ClusterFilter::new(

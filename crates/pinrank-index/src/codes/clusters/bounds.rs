@@ -3,15 +3,14 @@
 use std::array;
 use std::ops::Range;
 
-use bytemuck::cast_slice;
+use bytemuck::{Zeroable, cast_slice};
 
 use super::lanes::{Lanes, compute_lanes, round_value, select_max, select_min};
 use super::queries::QueryLanes;
 use super::{ClusterCodes, ClusterQueries, SelectedCounts};
 use crate::kernel::{
     Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
-    QUERY_GROUP, ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, StepPrefetcher,
-    TILE_ROWS, WIDE_STEPS,
+    ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, TILE_ROWS,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -39,6 +38,7 @@ pub struct BoundBuffers {
     members: StagedMembers,
     words: Vec<u64>,
     kept_indexes: Vec<u32>,
+    unpacked_lines: Vec<Line>,
     /// The work of the latest block.
     pub work: BoundWork,
 }
@@ -52,7 +52,6 @@ pub struct BoundWork {
 }
 
 pub struct BlockBounds<'a> {
-    kernel: Kernel,
     clusters: &'a ClusterCodes,
     queries: &'a ClusterQueries,
     tiles: Range<usize>,
@@ -90,8 +89,8 @@ impl<'a> BlockBounds<'a> {
         buffers.stages.resize(tiles.len() * line_count, [0; LINE_LANES]);
         buffers.words.resize(MAX_STAGED_MEMBERS, 0);
         buffers.kept_indexes.resize(MAX_STAGED_MEMBERS + SPARE_INDEXES, 0);
-        let mut bounds =
-            Self { kernel, clusters, queries, tiles, first_cluster, cluster_stride, buffers };
+        buffers.unpacked_lines.resize(clusters.quantizer.scales.len(), Line::zeroed());
+        let mut bounds = Self { clusters, queries, tiles, first_cluster, cluster_stride, buffers };
         for (line, thresholds) in thresholds.chunks(LINE_LANES).enumerate() {
             bounds.compute_min_keys(kernel, line, thresholds, cluster_count);
             bounds.choose_stages(kernel, line, counts, deviations);
@@ -297,13 +296,23 @@ impl<'a> BlockBounds<'a> {
     #[inline(always)]
     pub fn bound_rows(
         &mut self,
+        kernel: Kernel,
         (tile_index, mut upcoming): (usize, &[Line]),
         get_selection: impl Fn(usize) -> u64,
         output: &mut Vec<(u32, u64)>,
     ) {
-        let Self { kernel, clusters, queries, cluster_stride, .. } = *self;
-        let BoundBuffers { narrow_min_keys, stages, members, words, kept_indexes, work, .. } =
-            &mut *self.buffers;
+        let Self { clusters, queries, cluster_stride, .. } = *self;
+        let group_size = kernel.get_residual_group_size();
+        let BoundBuffers {
+            narrow_min_keys,
+            stages,
+            members,
+            words,
+            kept_indexes,
+            work,
+            unpacked_lines,
+            ..
+        } = &mut *self.buffers;
         let (segment_tile, last_stage) =
             (self.tiles.start + tile_index, clusters.stage_count() - 1);
         let (tile, summary) = (clusters.get_tile(segment_tile), &clusters.summaries[segment_tile]);
@@ -313,19 +322,17 @@ impl<'a> BlockBounds<'a> {
             let first_member = call * MAX_STAGED_MEMBERS;
             let queries = ResidualQueries::new(
                 &clusters.quantizer.step_counts,
-                (
-                    &queries.terms[first_member..],
-                    &queries.codes[first_member * (WIDE_STEPS + tile.steps.len())..],
-                ),
+                &queries.terms[first_member..],
+                (&queries.codes[first_member * queries.code_stride..], queries.code_stride as u16),
                 (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
             );
             kernel.list_staged_members(stages, queries.step_counts, members);
             while members.count > 0 {
                 let words = &mut words[..members.count];
                 let step_count = members.step_count;
-                let prefetcher = StepPrefetcher::new(std::mem::take(&mut upcoming), step_count);
-                kernel.scan_residuals(&tile, &queries, members, words, prefetcher);
-                work.axis_count += step_count * STEP_AXES * members.count.min(QUERY_GROUP);
+                let lines = (std::mem::take(&mut upcoming), &mut **unpacked_lines);
+                kernel.scan_residuals(&tile, &queries, members, words, lines);
+                work.axis_count += step_count * STEP_AXES * members.count.min(group_size);
                 if summary.unbounded_rows != 0 {
                     words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
                 }
@@ -335,8 +342,8 @@ impl<'a> BlockBounds<'a> {
                     let index = kept_indexes[index] as usize;
                     let member = members.members[index];
                     let word = words[index] & get_selection(first_member + usize::from(member));
-                    let early_count =
-                        word.count_ones() * u32::from(members.get_stage_index(index) < last_stage);
+                    let early_count = word.count_ones()
+                        * u32::from(members.get_stage_index(index, group_size) < last_stage);
                     work.mispredicted_count += early_count.min(MAX_EARLY_SURVIVORS) as usize;
                     if early_count > MAX_EARLY_SURVIVORS {
                         kept_indexes[repeated_count] = member.into();
@@ -353,7 +360,11 @@ impl<'a> BlockBounds<'a> {
                         (*output, members.stage_bits[member as usize]) =
                             (member as u8, 1 << last_stage);
                     }
-                    members.count_members(repeated_count, queries.step_counts[last_stage]);
+                    members.count_members(
+                        repeated_count,
+                        queries.step_counts[last_stage],
+                        group_size,
+                    );
                     prefetch_elements(clusters.get_stage_lines(segment_tile, last_stage));
                 }
             }

@@ -1,6 +1,6 @@
 //! The queries of a pass, quantized for a segment's centroids and residuals.
 
-use bytemuck::{Zeroable, cast_slice_mut};
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
 use super::ClusterCodes;
 use super::lanes::{ColumnCode, Lanes, find_max_magnitude, round_value, sum_lanes, sum_squares};
@@ -8,6 +8,7 @@ use super::quantizer::{CodeWidth, ERROR_SLACK, NORM_SLACK, WIDTHS, split_widths}
 use crate::codes::{LinearQuery, compute_dot, power_of_two};
 use crate::kernel::{
     GROUP_DIMENSIONS, Kernel, LINE_LANES, MAX_STAGE_COUNT, STEP_AXES, StageTerms, WIDE_AXES,
+    repeat_low_half,
 };
 use crate::memory::Line;
 
@@ -18,8 +19,10 @@ const KEY_MARGIN: f64 = 6.0;
 
 pub struct ClusterQueries {
     pub(super) terms: Vec<[StageTerms; MAX_STAGE_COUNT]>,
-    /// For each query, the codes of each step.
+    /// For each query, the codes of each step. For a kernel with narrow sums, each pair of codes is
+    /// repeated, so that it is broadcast by a load.
     pub(super) codes: Vec<[i32; 2]>,
+    pub(super) code_stride: usize,
     /// For each line of queries, their 8-bit codes for the centroids.
     pub(super) columns: Vec<Line>,
     pub(super) lanes: Vec<QueryLanes>,
@@ -61,6 +64,7 @@ impl ClusterQueries {
         let mut encoded = Self {
             terms: Vec::with_capacity(queries.len()),
             codes: vec![[0; 2]; queries.len() * axis_count / STEP_AXES],
+            code_stride: axis_count / STEP_AXES,
             columns: vec![Line::zeroed(); line_count * group_count],
             lanes: vec![QueryLanes::zeroed(); line_count],
             units: Vec::with_capacity(queries.len()),
@@ -71,7 +75,7 @@ impl ClusterQueries {
         for (index, (direction, components)) in inputs.enumerate() {
             let (query, norm) = (&queries[index], norms[index]);
             let keys_per_score =
-                encoded.append_query(clusters, (query, norm), components, &mut scratch);
+                encoded.append_query(kernel, clusters, (query, norm), components, &mut scratch);
             let (line, lane) = (index / LINE_LANES, index % LINE_LANES);
             let columns = (&mut encoded.columns[line * group_count..][..group_count], lane);
             let code =
@@ -83,6 +87,16 @@ impl ClusterQueries {
                 lanes[lane] = (weight * keys_per_score) as f32;
             }
             lanes.zero_dots[lane] = code.zero_dot;
+        }
+        if kernel.has_narrow_sums() {
+            let mut codes = vec![[0; 2]; 2 * encoded.codes.len()];
+            for (output, &pair) in
+                codes.as_flattened_mut().iter_mut().zip(cast_slice::<_, i16>(&encoded.codes))
+            {
+                *output = repeat_low_half(pair.into());
+            }
+            encoded.codes = codes;
+            encoded.code_stride *= 2;
         }
         encoded
     }
@@ -107,6 +121,7 @@ impl ClusterQueries {
     #[inline(always)]
     fn append_query(
         &mut self,
+        kernel: Kernel,
         clusters: &ClusterCodes,
         (query, norm): (&LinearQuery, f64),
         components: &[f32],
@@ -174,10 +189,15 @@ impl ClusterQueries {
                     - zero_code * code_sum;
                 variance += squared_codes / (step * step);
             }
+            let initial_dot = round_value(initial_dot) + 2;
             terms[stage] = StageTerms {
-                initial_dot: round_value(initial_dot) + 2,
-                bias_weights: [round_value(bias_weight) as i16; 2],
-                error_weights: [round_value(error_weight) as i16 + 1; 2],
+                initial_dot: if kernel.has_narrow_sums() {
+                    repeat_low_half(initial_dot)
+                } else {
+                    initial_dot
+                },
+                bias_weights: repeat_low_half(round_value(bias_weight)),
+                error_weights: repeat_low_half(round_value(error_weight) + 1),
             };
             lanes.error_weights[stage][lane] = error_weight;
             lanes.spreads[stage][lane] = variance.sqrt();

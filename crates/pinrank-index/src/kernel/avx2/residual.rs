@@ -2,29 +2,102 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_mut, cast_ref, cast_slice};
+use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::add_products;
-use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
-    FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
-    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS,
-    portable,
+    FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, ResidualQueries, ResidualQuery,
+    ResidualTile, STEP_AXES, StagedMembers, Step, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS, portable,
 };
-use crate::memory::Line;
+use crate::memory::{Line, prefetch_elements};
 
+/// The queries that [`scan_residuals`] multiplies at once.
+pub const RESIDUAL_GROUP: usize = 2;
 /// The registers that hold one 16-bit value for each row of a tile.
 const QUARTERS: usize = TILE_ROWS / 16;
 
-#[target_feature(enable = "avx2")]
+/// The codes of two axes of a tile, with one row in each 16-bit lane.
+type AxisPair = [__m256i; QUARTERS];
+type UnpackedStep = [AxisPair; STEP_AXES / 2];
+
+/// The tile is unpacked once, so that a query needs no shifts, masks or horizontal additions.
+#[target_feature(enable = "avx2,bmi1")]
 pub fn scan_residuals(
     tile: &ResidualTile,
     queries: &ResidualQueries,
     members: &StagedMembers,
     words: &mut [u64],
-    prefetcher: StepPrefetcher,
+    (upcoming, buffer): (&[Line], &mut [Line]),
 ) {
-    bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
+    let step_count = queries.step_counts[members.get_stage_index(0, RESIDUAL_GROUP)];
+    let steps: &mut [UnpackedStep] = cast_slice_mut(&mut buffer[..step_count * STEP_AXES]);
+    // A burst of prefetches would stall, so each group and the unpacking issue a part.
+    let part_count = members.count.div_ceil(RESIDUAL_GROUP) + 1;
+    let mut upcoming = upcoming.chunks((upcoming.len() as u32 / part_count as u32) as usize + 1);
+    prefetch_elements(upcoming.next().unwrap_or_default());
+    unpack_steps(tile, steps);
+    let selectors = cast_ref::<_, [__m256i; QUARTERS]>(tile.scales).map(|scales| {
+        let clusters = _mm256_and_si256(scales, _mm256_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
+        let bytes = _mm256_mullo_epi16(clusters, _mm256_set1_epi16(0x0202));
+        _mm256_add_epi16(bytes, _mm256_set1_epi16(0x0100))
+    });
+    let (tile, queries) = (&{ *tile }, *queries);
+    let (groups, rest) = members.members[..members.count].as_chunks::<RESIDUAL_GROUP>();
+    let (group_words, rest_words) = words[..members.count].as_chunks_mut();
+    macro_rules! bound_group {
+        ($group:expr, $count:expr) => {{
+            prefetch_elements(upcoming.next().unwrap_or_default());
+            let stage_index = members.stage_bits[usize::from($group[0])].trailing_zeros() as usize;
+            let steps = &steps[..queries.step_counts[stage_index]];
+            let mut group = [queries.get_query($group[0], stage_index); $count];
+            for index in 1..$group.len() {
+                group[index] = queries.get_query($group[index], stage_index);
+            }
+            bound_residuals((tile, steps, &selectors), group, stage_index)
+        }};
+    }
+    for (group, words) in groups.iter().zip(group_words) {
+        *words = bound_group!(group, RESIDUAL_GROUP);
+    }
+    if let ([member], [word]) = (rest, rest_words) {
+        [*word] = bound_group!([*member], 1);
+    }
+}
+
+/// Fills `output` with the first steps of `tile`.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn unpack_steps(tile: &ResidualTile, output: &mut [UnpackedStep]) {
+    // Knowing this constant, the compiler would use twice as many shuffles.
+    let order = keep_order(cast([[0_u8, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15]; 2]));
+    let (wide_steps, narrow_steps) = output.split_at_mut(WIDE_STEPS);
+    let wide_pairs = wide_steps.as_flattened_mut().as_chunks_mut().0;
+    for ([low, high], group) in wide_pairs.iter_mut().zip(&tile.wide_groups[..WIDE_GROUPS]) {
+        for quarter in 0..QUARTERS {
+            [low[quarter], high[quarter]] = split_lanes(group, quarter, order);
+        }
+    }
+    let mask = _mm256_set1_epi8(0x0F);
+    for ([first, second, third, fourth], step) in narrow_steps.iter_mut().zip(tile.steps) {
+        for quarter in 0..QUARTERS {
+            let [low, high] = split_lanes(step, quarter, order);
+            first[quarter] = _mm256_and_si256(low, mask);
+            second[quarter] = _mm256_and_si256(high, mask);
+            third[quarter] = _mm256_and_si256(_mm256_srli_epi16::<4>(low), mask);
+            fourth[quarter] = _mm256_and_si256(_mm256_srli_epi16::<4>(high), mask);
+        }
+    }
+}
+
+/// Returns the low and the high 16 bits of the lanes of one `quarter` of the rows, in row order.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn split_lanes(step: &Step, quarter: usize, order: __m256i) -> [__m256i; 2] {
+    let (registers, first) =
+        (cast_ref::<_, [_; 2 * QUARTERS]>(step), quarter / 2 * 4 + quarter % 2);
+    let [left, right] =
+        [first, first + 2].map(|index| _mm256_shuffle_epi8(registers[index], order));
+    [_mm256_unpacklo_epi64(left, right), _mm256_unpackhi_epi64(left, right)]
 }
 
 #[target_feature(enable = "avx2,popcnt")]
@@ -34,101 +107,80 @@ pub fn list_staged_members(
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    portable::sort_members(stages, step_counts, output, |line, stage_index| {
+    portable::sort_members(stages, (step_counts, RESIDUAL_GROUP), output, |line, stage_index| {
         let shift = _mm_cvtsi32_si128(7 - stage_index as i32);
         _mm_movemask_epi8(_mm_sll_epi16(cast(*line), shift)) as u16
     });
 }
 
-/// Sums modulo 2^16, which needs half the multiplications of 32-bit sums. A whole sum fits 16 bits.
+/// Returns the rows that each of `queries` keeps. It sums modulo 2^16, which needs half the
+/// multiplications of 32-bit sums. A whole sum fits 16 bits.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
-    tile: &ResidualTile,
+fn bound_residuals<const COUNT: usize>(
+    (tile, steps, selectors): (&ResidualTile, &[UnpackedStep], &[__m256i; QUARTERS]),
     queries: [ResidualQuery; COUNT],
-    (stage_index, step_count): (usize, usize),
-    words: &mut [u64; COUNT],
-    prefetcher: &mut StepPrefetcher,
-) {
-    let code_count = step_count.max(WIDE_STEPS);
-    assert!(queries.iter().all(|query| query.codes.len() >= code_count));
-    let mask = _mm256_set1_epi8(0x0F);
-    let steps: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.steps[..step_count - WIDE_STEPS]);
-    let groups: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.wide_groups[..WIDE_GROUPS]);
-    let [scales, biases, errors]: [&[__m256i; QUARTERS]; 3] =
-        [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
-    let mut is_discarded = [[mask; QUARTERS]; COUNT];
-    for quarter in 0..QUARTERS {
-        let first_register = quarter / 2 * 4 + quarter % 2;
-        let mut sums = [[_mm256_setzero_si256(); 2]; COUNT];
-        prefetcher.prefetch_quarters(PREFETCHES * WIDE_STEPS);
-        for (group_index, group) in groups.iter().enumerate() {
+    stage_index: usize,
+) -> [u64; COUNT] {
+    let mut sums = [[_mm256_setzero_si256(); QUARTERS]; COUNT];
+    for index in 0..COUNT {
+        assert!(queries[index].codes.len() >= 2 * steps.len());
+        sums[index] = [_mm256_set1_epi32(queries[index].terms.initial_dot); QUARTERS];
+    }
+    for (step_index, step) in steps.iter().enumerate() {
+        for (pair_index, pair) in (step_index * step.len()..).zip(step) {
+            let mut codes = [_mm256_setzero_si256(); COUNT];
             for index in 0..COUNT {
                 // SAFETY: The lengths were asserted above.
-                let word =
-                    unsafe { *queries[index].codes.as_flattened().get_unchecked(group_index) };
-                let codes = _mm256_set1_epi32(word);
-                for (sum, rows) in
-                    sums[index].iter_mut().zip([group[first_register], group[first_register + 2]])
-                {
-                    *sum = add_in_order(*sum, _mm256_maddubs_epi16(rows, codes));
+                let word = unsafe { queries[index].codes.as_flattened().get_unchecked(pair_index) };
+                codes[index] = _mm256_set1_epi32(*word);
+            }
+            for (quarter, &rows) in pair.iter().enumerate() {
+                for (sums, codes) in sums.iter_mut().zip(codes) {
+                    sums[quarter] = keep_order(_mm256_add_epi16(
+                        sums[quarter],
+                        _mm256_maddubs_epi16(rows, codes),
+                    ));
                 }
             }
         }
-        for (step_index, packed) in (WIDE_STEPS..).zip(steps) {
-            prefetcher.prefetch_quarters(PREFETCHES);
-            for half in 0..2 {
-                let mut rows = [packed[first_register], packed[first_register + 2]];
-                for rows in &mut rows {
-                    let shifted = if half == 0 { *rows } else { _mm256_srli_epi32::<4>(*rows) };
-                    *rows = _mm256_and_si256(shifted, mask);
-                }
-                for index in 0..COUNT {
-                    // SAFETY: The lengths were asserted above.
-                    let codes = unsafe { queries[index].codes.get_unchecked(step_index) };
-                    let codes = _mm256_set1_epi32(codes[half]);
-                    for (sum, rows) in sums[index].iter_mut().zip(rows) {
-                        *sum = add_in_order(*sum, _mm256_maddubs_epi16(rows, codes));
-                    }
-                }
-            }
+    }
+    let [scales, biases, errors]: [&[__m256i; QUARTERS]; 3] =
+        [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
+    let mut words = [0; COUNT];
+    for index in 0..COUNT {
+        let ResidualQuery { terms, min_keys, .. } = queries[index];
+        let bias_weight = _mm256_set1_epi32(terms.bias_weights);
+        let error_weight = _mm256_set1_epi32(terms.error_weights);
+        let min_keys = _mm256_broadcastsi128_si256(cast(*min_keys));
+        let mut is_discarded = sums[index];
+        for (quarter, value) in is_discarded.iter_mut().enumerate() {
+            let bias = _mm256_mulhrs_epi16(biases[quarter], bias_weight);
+            let key = _mm256_adds_epi16(_mm256_mulhrs_epi16(*value, scales[quarter]), bias);
+            let key = _mm256_adds_epi16(key, _mm256_mulhrs_epi16(errors[quarter], error_weight));
+            *value = keep_order(_mm256_cmpgt_epi16(
+                _mm256_shuffle_epi8(min_keys, selectors[quarter]),
+                key,
+            ));
         }
-        let clusters =
-            _mm256_and_si256(scales[quarter], _mm256_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
-        let bytes = _mm256_mullo_epi16(clusters, _mm256_set1_epi16(0x0202));
-        let bytes = _mm256_add_epi16(bytes, _mm256_set1_epi16(0x0100));
-        for index in 0..COUNT {
-            let ResidualQuery { terms, min_keys, .. } = queries[index];
-            let dot = _mm256_hadd_epi16(sums[index][0], sums[index][1]);
-            let dot = _mm256_add_epi16(dot, _mm256_set1_epi16(terms.initial_dot as i16));
-            let [bias_weight, error_weight] =
-                [terms.bias_weights, terms.error_weights].map(cast::<_, i32>);
-            let bias = _mm256_mulhrs_epi16(biases[quarter], _mm256_set1_epi32(bias_weight));
-            let error = _mm256_mulhrs_epi16(errors[quarter], _mm256_set1_epi32(error_weight));
-            let key = _mm256_adds_epi16(_mm256_mulhrs_epi16(dot, scales[quarter]), bias);
-            let min_key = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(cast(*min_keys)), bytes);
-            is_discarded[index][quarter] =
-                _mm256_cmpgt_epi16(min_key, _mm256_adds_epi16(key, error));
+        for half in 0..2 {
+            let bytes = _mm256_packs_epi16(is_discarded[2 * half], is_discarded[2 * half + 1]);
+            let bits = !_mm256_movemask_epi8(_mm256_permute4x64_epi64::<0xD8>(bytes));
+            words[index] |= u64::from(bits as u32) << (32 * half);
         }
     }
-    for (word, quarters) in words.iter_mut().zip(&is_discarded) {
-        for (half, bits) in cast_mut::<_, [i32; 2]>(word).iter_mut().enumerate() {
-            let bytes = _mm256_packs_epi16(quarters[2 * half], quarters[2 * half + 1]);
-            *bits = !_mm256_movemask_epi8(_mm256_permute4x64_epi64::<0xD8>(bytes));
-        }
-    }
+    words
 }
 
-/// Adds 16-bit lanes. The compiler would otherwise reassociate the sums, which spills registers.
+/// Returns `value`. The compiler would otherwise reassociate sums and hoist loads, which spills registers.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn add_in_order(sum: __m256i, addend: __m256i) -> __m256i {
-    let mut sum = _mm256_add_epi16(sum, addend);
+fn keep_order(mut value: __m256i) -> __m256i {
     // SAFETY: The assembly is only a comment.
     unsafe {
-        std::arch::asm!("/* {0} */", inout(ymm_reg) sum, options(pure, nomem, nostack, preserves_flags));
+        std::arch::asm!("/* {0} */", inout(ymm_reg) value, options(nostack, preserves_flags));
     }
-    sum
+    value
 }
 
 #[target_feature(enable = "avx2")]

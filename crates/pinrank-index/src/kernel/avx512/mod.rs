@@ -1,5 +1,6 @@
 //! The kernel for x86-64 CPUs with AVX-512 VNNI.
 
+mod prefetcher;
 mod residual;
 mod scan;
 

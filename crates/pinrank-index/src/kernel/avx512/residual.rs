@@ -6,11 +6,11 @@ use std::mem::MaybeUninit;
 use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
 
 use super::BYTE_INDEXES;
-use crate::kernel::residual::bound_member_groups;
+use super::prefetcher::StepPrefetcher;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, Step, StepPrefetcher, WIDE_GROUPS,
-    WIDE_STEPS, portable,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, Step, WIDE_GROUPS, WIDE_STEPS,
+    portable,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -25,15 +25,40 @@ pub fn scan_residuals(
     queries: &ResidualQueries,
     members: &StagedMembers,
     words: &mut [u64],
-    prefetcher: StepPrefetcher,
+    (upcoming, _): (&[Line], &mut [Line]),
 ) {
+    let prefetcher = &mut StepPrefetcher::new(upcoming, members.step_count);
     let mut buffer = [const { MaybeUninit::uninit() }; 2 * MAX_UNPACKED_STEPS];
     let step_count = match members.count >= MIN_SHARING_MEMBERS {
-        true => queries.step_counts[members.get_stage_index(MIN_SHARING_MEMBERS - 1)],
+        true => queries.step_counts[members.get_stage_index(MIN_SHARING_MEMBERS - 1, QUERY_GROUP)],
         false => 0,
     };
     let tile = &unpack_steps(tile, step_count.min(MAX_UNPACKED_STEPS), &mut buffer);
-    bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
+    let (indexes, words) = (&members.members[..members.count], &mut words[..members.count]);
+    for start in (0..indexes.len()).step_by(QUERY_GROUP) {
+        let stage_index = members.get_stage_index(start, QUERY_GROUP);
+        let stage = (stage_index, queries.step_counts[stage_index]);
+        macro_rules! bound_group {
+            ($count:expr, $prefetches:expr) => {{
+                let mut group = [queries.get_query(indexes[start], stage_index); $count];
+                for index in 1..group.len() {
+                    group[index] = queries.get_query(indexes[start + index], stage_index);
+                }
+                let words = &mut words[start..start + $count].as_chunks_mut().0[0];
+                bound_residuals::<{ $count }, $prefetches>(tile, group, stage, words, prefetcher);
+            }};
+        }
+        match indexes.len() - start {
+            1 => bound_group!(1, 1),
+            2 => bound_group!(2, 1),
+            3 => bound_group!(3, 1),
+            _ if prefetcher.is_sparse() => {
+                prefetcher.prefetch_steps(stage.1);
+                bound_group!(QUERY_GROUP, 0)
+            }
+            _ => bound_group!(QUERY_GROUP, 1),
+        }
+    }
 }
 
 /// Returns `tile` with the codes of at least its first `step_count` steps in one byte each.
@@ -74,6 +99,7 @@ fn extract_nibbles(mut lines: [__m512i; GROUP_LINES], half: usize) -> [__m512i; 
     lines
 }
 
+/// Sets `words` to the rows that `queries` keep, and advances `prefetcher` if `PREFETCHES` is 1.
 #[target_feature(enable = "avx512bw,avx512vnni")]
 #[inline]
 fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
@@ -126,10 +152,8 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
         for index in 0..COUNT {
             let ResidualQuery { terms, min_keys, .. } = queries[index];
             let dot = _mm512_packs_epi32(dots[index][2 * half], dots[index][2 * half + 1]);
-            let bias =
-                _mm512_mulhrs_epi16(biases[half], _mm512_set1_epi32(cast(terms.bias_weights)));
-            let error =
-                _mm512_mulhrs_epi16(errors[half], _mm512_set1_epi32(cast(terms.error_weights)));
+            let bias = _mm512_mulhrs_epi16(biases[half], _mm512_set1_epi32(terms.bias_weights));
+            let error = _mm512_mulhrs_epi16(errors[half], _mm512_set1_epi32(terms.error_weights));
             let key = _mm512_adds_epi16(_mm512_mulhrs_epi16(dot, scales[half]), bias);
             let min_key = _mm512_shuffle_epi8(_mm512_broadcast_i32x4(cast(*min_keys)), bytes);
             cast_mut::<_, [u32; 2]>(&mut words[index])[half] =
@@ -172,7 +196,7 @@ fn compress_members(stages: &[u8], step_counts: &[usize], output: &mut StagedMem
             let free_lanes = u64::MAX.unbounded_shl(output.count as u32);
             let added = _mm512_mask_compress_epi8(BYTE_INDEXES, selected, BYTE_INDEXES);
             members = _mm512_mask_expand_epi8(members, free_lanes, added);
-            output.count_members(selected.count_ones() as usize, step_count);
+            output.count_members(selected.count_ones() as usize, step_count, QUERY_GROUP);
         }
         return output.members[..LINE_BYTES].copy_from_slice(bytes_of(&members));
     }
@@ -185,7 +209,7 @@ fn compress_members(stages: &[u8], step_counts: &[usize], output: &mut StagedMem
             count += selected.count_ones() as usize;
             indexes = _mm512_add_epi8(indexes, _mm512_set1_epi8(LINE_BYTES as i8));
         }
-        output.count_members(count - output.count, step_count);
+        output.count_members(count - output.count, step_count, QUERY_GROUP);
     }
 }
 
