@@ -35,6 +35,9 @@ const OUTAGE_BACKLOG_PERIOD: Duration = Duration::from_secs(30);
 /// A maintenance attempt that fails after this long has met a new fault: a silent coordinator is
 /// abandoned sooner. It restarts the retry timeout, which the work itself can outlast.
 const MIN_WORKING_ATTEMPT_DURATION: Duration = Duration::from_secs(3);
+/// An upload waits for a silent node for this share of the time that a repeat would lose.
+/// See journal/time-breakdown.md.
+const UPLOAD_GRACE_SHARE: f64 = 0.125;
 /// Ends a call whose every attempt fails late.
 const MAX_TIMEOUT_RESTART_COUNT: usize = 3;
 
@@ -322,17 +325,22 @@ impl CoordinatorSet {
         })
     }
 
-    /// Returns when it is time to abandon a silent coordinator. A call that cannot be repeated
-    /// waits for the retry timeout, because the coordinator may only be paused.
+    /// Returns when it is time to abandon a silent coordinator, which may only be paused. A call that
+    /// cannot be repeated waits for the retry timeout, and an upload in proportion to what it has sent.
     async fn wait_for_loss(&self, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
+        let attempt_start_time = Instant::now();
         loop {
             let error = coordinator.wait_for_silence().await;
-            if kind.can_repeat(true) {
-                return error;
-            }
+            let grace_period = match kind {
+                _ if !kind.can_repeat(true) => self.retry_timeout,
+                CallKind::StreamedWrite(_) => {
+                    attempt_start_time.elapsed().mul_f64(UPLOAD_GRACE_SHARE).min(self.retry_timeout)
+                }
+                _ => return error,
+            };
             let start_time = Instant::now();
-            while coordinator.send_ping(self.retry_timeout).await.is_err() {
-                if start_time.elapsed() >= self.retry_timeout {
+            while coordinator.send_ping(grace_period).await.is_err() {
+                if start_time.elapsed() >= grace_period {
                     return error;
                 }
                 wait_before_retry(u32::MAX).await;
@@ -446,6 +454,39 @@ mod tests {
             (0..30).map(|_| coordinators.call_any(CallKind::InteractiveSearch, None, search));
         futures::future::try_join_all(searches).await.unwrap();
         assert_eq!(attempt_count.into_inner(), 30);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_outlasts_a_pause_only_if_a_repeat_would_lose_much_more() {
+        for (pause_seconds, expected_count) in [(5..10, 2), (80..85, 1), (80..99, 2)] {
+            let (client, start_time, mut router) = (create_client(), Instant::now(), Router::new());
+            let get_time = move |seconds| start_time + Duration::from_secs(seconds);
+            let (pause_time, resume_time) =
+                (get_time(pause_seconds.start), get_time(pause_seconds.end));
+            router.set_health_check(move || async move {
+                if Instant::now() >= pause_time {
+                    tokio::time::sleep_until(resume_time).await;
+                }
+                Ok(())
+            });
+            let routers = [router, Router::new()].map(Arc::new);
+            let coordinators = Vec::from_iter(routers.iter().enumerate().map(|(index, router)| {
+                client.set_local_router(&index.to_string(), router);
+                Arc::new(
+                    Coordinator::new(index.to_string(), client.clone(), client.clone()).unwrap(),
+                )
+            }));
+            let attempt_count = AtomicUsize::new(0);
+            let upload = async |_| {
+                attempt_count.fetch_add(1, Ordering::Relaxed);
+                sleep(Duration::from_secs(100)).await;
+                Ok(())
+            };
+            let set = CoordinatorSet::new(coordinators.clone(), Duration::from_secs(30));
+            let kind = CallKind::StreamedWrite(&|| true);
+            set.call_any(kind, coordinators.first(), upload).await.unwrap();
+            assert_eq!(attempt_count.into_inner(), expected_count, "{pause_seconds:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
