@@ -10,3 +10,55 @@ None of that has run on separate machines, and that run lost its logs.
 
 The smallest cluster that answers it has 350 workers, because of their disks, and 120 consumers, because each receives at most 0.3 GB/s.
 32 search nodes of 8 cores stay within twice the target's cores on any processor. The run is as short as one whole batch and three events allow.
+
+## The fourth full run
+
+One run of d98aba0 on 500 Zen 4 machines, the most that were available, so 18 of the 350 workers shared a consumer's machine. It had 32 x 8 search cores in
+four groups, 10 x 4 for coordinators, 3 x 4 for etcd and 120 x 3 for consumers, and took 321 core-hours, of which 99 passed before the first command.
+**It does not count:** it missed the batches', the editors' and the takedowns' rows, and the pause of a search node. No answer was wrong (83 million rows
+checked, 64 million blobs in full, 123 queries by brute force). Hosts took 11 to 17% of each role's CPU on average, and up to 68% of one machine's.
+
+```sh
+pinrank-bench machine ... --seed 61 --rows 50000000 --load-on-workers --duration 80 --oracle-samples 1 --tcp-duration 8 \
+    --events pause:search,capacity -- --replicas 2 --retain-versions 6 --retain-seconds 0    # search nodes: --search-memory 20GiB
+```
+
+CPU shares are means of the role's machines until the 90%, or over the 80 s without events. "Sending" is the kernel and the network's tunnel, which also receive.
+
+| Phase | Took | Limit, and how it is counted | Half; 90%; last | Computing; sending; disk; stolen; waiting, % | Waiting for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load of 3.3 TB, two copies | 510 s | 157 s: a worker sends 9.4 GB and receives as much, at the 0.12 GB/s that one core moves | 252; 368; 509 s | Workers: 4; 34; 1; 14; 47 | Each stream for its slower replica, and each commit for its turn (8 s on average, with the feed's). Not separated | **Faults.** 19 uploads were discarded after 95 to 191 s, and repeated through coordinators. The last three then met a 25 s stall of etcd, and sent their rows a third time |
+| Rights feed over 70% of the rows | No longer than the load | | 275; 437; 510 s from the load's start | Search nodes: 11; 4; 0; 6; 78 | The table's write lock: the slowest tenth waited 49 s for it | It follows each loader's rows |
+| First batch of 60 jobs | 92 s; 3,841 batches an hour over the run | 48 s, or 4,500 an hour: 33.2 GB each at the 41.7 GB/s of raw TCP on the same machines | 58; 72; 92 s | Consumers: 6; 42; 0; 14; 39. Workers: 4; 42; 1; 13; 40 | The consumer's tunnel, whose stages have one thread each; and for 7% of the time, a first row or the job's other machine | **Slower machines:** two of the last three had lost 45 and 54% to their hosts. The third had not; its partner is the likely cause |
+| A batch's first row | | About 50 ms: two rankings in series, and six more round trips | p50 1,078; p95 2,319 ms | | Rankings behind the editors' | 120 streams start together on cold nodes |
+| An editor's search, after the first 20 s | | 12 ms: two round trips of 3 ms, and 6 ms for a node to read its 0.5 GB of codes once | p50 85 to 132; p99 201 to 506 ms | Search nodes: 74; 7; 0; 11; 8. Coordinators: 21; 29; 0; 13; 37 | Its slowest of 26 parts; see below | **Slower machines:** 9 of the 32 search nodes gave 71% of the last replies |
+| The same in the first 10 s | | | p50 395; p99 892 ms | | A part took 131 ms on its node, against 31 later | **More work:** segments that no query had fitted yet, and 60 batches that start together. Not separated |
+| A takedown | | 15 ms: five round trips | p50 110 to 187; p99 199 to 454 ms | | Of the 111 ms that the logged ones took on the table's coordinator, 81 were lookups on the search nodes and 19 the commit | The same search nodes |
+
+**The editors' search is furthest from its limit,** by 7 to 11 times at the median. The batches are within 1.2 times of theirs, and the load within 3.2.
+
+### A search's 105 ms
+
+Means from 20 to 60 s. The pin, at 17 ms, overlaps the ranking and is no longer the limit.
+
+| Share | ms | Evidence |
+| --- | --- | --- |
+| A part on a healthy node | 31 | 25 queries shared each scan of a segment, so the nodes were near saturation. A thread scanned 1.1 billion pairs a second |
+| The slowest part's node | About 35 more | The remainder. Nodes that lost 25 to 44% to their hosts or were slowed took 37 to 69 ms on average, and still did half of a healthy node's work, although every shard had four replicas |
+| Outside that node's own timer | 38 (17 at p10, 77 at p90) | 382 slow searches that were logged on both sides. It includes the pacing of messages, 11 ms for 32 nodes, and the stolen machine's tunnel |
+
+- A search had 26 parts where a group has 8 nodes, and 0.35 hedges.
+- Compaction hardly ran: 676 segments became 524 in 120 s, and a compaction's commit took 39 s on average.
+- Shards moved in every window but one, and from 60 to 90 s nodes refused up to 2.2 parts for each search.
+- Building one kind of bitmap took 5.7% of a search machine, on the threads that also answer messages.
+- The paused search node caused 353 refusals, because the waiting searches filled the coordinators' limit.
+- Workers logged 5,700 attempts to repair files that had been deleted.
+
+**Wrong guesses.** We expected 256 cores with AVX-512 to be half idle, because 8 cores of one machine serve twice a node's rate. These cores scan at less than half that speed.
+We also took the coordinators' 76 MB/s during the load for lookups of IDs; they were the repeated uploads. Why etcd stalled is unknown, because it logs only errors.
+
+### The load's tail
+
+A client abandoned an upload when its node missed one ping of 2 s, which a one-core worker under steal does now and then. That is cheap for a small write, and
+cost these over two minutes each. An upload now waits for a further eighth of the time that it has run, so a real loss costs at most 12% more than before. A fixed longer
+timeout would have delayed the failover of every upload. The gain has not been measured on separate machines.

@@ -75,8 +75,8 @@ pub struct RunOutput {
     /// The first violations that the process found by itself.
     pub violations: Vec<String>,
     pub client_usage: ResourceUsage,
-    /// The usage of each node, with its roles.
-    pub node_usage: Vec<(String, ResourceUsage)>,
+    /// The roles and the usage of each node, by its address.
+    pub node_usage: BTreeMap<String, (String, ResourceUsage)>,
 }
 
 impl RunOutput {

@@ -195,8 +195,8 @@ impl Report {
         };
         if let Some(nodes) = runs.iter().map(|run| &run.node_usage).find(|nodes| !nodes.is_empty())
         {
-            add_group("server", nodes.iter().map(|(_, usage)| *usage).collect());
-            let groups = nodes.iter().cloned().into_group_map();
+            add_group("server", nodes.values().map(|(_, usage)| *usage).collect());
+            let groups = nodes.values().cloned().into_group_map();
             if groups.len() > 1 {
                 let sorted = groups.into_iter().sorted_by(|left, right| left.0.cmp(&right.0));
                 sorted.for_each(|(roles, group)| add_group(&roles, group));

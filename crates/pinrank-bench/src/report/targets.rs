@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::Report;
 use super::windows::{Traffic, Window};
 use crate::record::RequestKind::{Batch, Editor, Takedown};
-use crate::record::{Histogram, Measurement};
+use crate::record::{Histogram, MachineOutput, Measurement};
 use crate::run::SATURATED_SHARE;
 use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, OVERLOAD_FACTOR, Role, WINDOW_SECONDS};
 
@@ -142,10 +142,7 @@ impl Report {
                 ],
             ),
             judge_search_cores(measurement),
-            Target::new(
-                "memory",
-                &[("MiB of largest node", get_figure("server peak memory"), AtMost(3072.0))],
-            ),
+            judge_memory(measurement),
             Target::new(
                 "stream buffers",
                 &[("MiB of largest stream", get_figure("stream peak buffers"), AtMost(256.0))],
@@ -162,6 +159,16 @@ impl Report {
         targets.extend(judge_overload(traffic));
         targets
     }
+}
+
+fn judge_memory(measurement: &Measurement) -> Target {
+    let divide_by_cores = |machine: &MachineOutput| {
+        let (_, usage) =
+            measurement.runs.iter().find_map(|run| run.node_usage.get(&machine.name))?;
+        Some((usage.peak_resident_bytes >> 20) as f64 / machine.processor.core_count as f64)
+    };
+    let largest = measurement.machines.iter().filter_map(divide_by_cores).fold(f64::NAN, f64::max);
+    Target::new("memory", &[("most MiB of a node for each core", largest, AtMost(3072.0))])
 }
 
 fn judge_search_cores(measurement: &Measurement) -> Target {

@@ -94,8 +94,11 @@ impl NodeMonitor {
             let interval = STATUS_INTERVAL.max(STATUS_INTERVAL_PER_NODE * self.nodes.len() as u32);
             driver.stop.run_until_cancelled(sleep(interval)).await;
         }
-        driver.output.lock().node_usage =
-            self.nodes.into_values().map(|node| (node.roles, node.usage)).collect();
+        driver.output.lock().node_usage = self
+            .nodes
+            .into_iter()
+            .map(|(address, node)| (address, (node.roles, node.usage)))
+            .collect();
     }
 
     async fn poll_nodes(&mut self, client: &Client) -> Result<()> {
