@@ -13,7 +13,7 @@ The smallest cluster that answers it has 350 workers, because of their disks, an
 
 ## The fourth full run
 
-One run of d98aba0 on 500 Zen 4 machines, the most that were available, so 18 of the 350 workers shared a consumer's machine. It had 32 x 8 search cores in
+One run of ae1a69d, with the new tables of the benchmark, on 500 Zen 4 machines, the most that were available, so 18 of the 350 workers shared a consumer's machine. It had 32 x 8 search cores in
 four groups, 10 x 4 for coordinators, 3 x 4 for etcd and 120 x 3 for consumers, and took 321 core-hours, of which 99 passed before the first command.
 **It does not count:** it missed the batches', the editors' and the takedowns' rows, and the pause of a search node. No answer was wrong (83 million rows
 checked, 64 million blobs in full, 123 queries by brute force). Hosts took 11 to 17% of each role's CPU on average, and up to 68% of one machine's.
@@ -27,7 +27,7 @@ CPU shares are means of the role's machines until the 90%, or over the 80 s with
 
 | Phase | Took | Limit, and how it is counted | Half; 90%; last | Computing; sending; disk; stolen; waiting, % | Waiting for | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
-| Load of 3.3 TB, two copies | 510 s | 157 s: a worker sends 9.4 GB and receives as much, at the 0.12 GB/s that one core moves | 252; 368; 509 s | Workers: 4; 34; 1; 14; 47 | Each stream for its slower replica, and each commit for its turn (8 s on average, with the feed's). Not separated | **Faults.** 19 uploads were discarded after 95 to 191 s, and repeated through coordinators. The last three then met a 25 s stall of etcd, and sent their rows a third time |
+| Load of 3.3 TB, two copies | 510 s | 157 s: a worker sends 9.4 GB and receives as much, at the 0.12 GB/s that one core moves | 252; 368; 509 s | Workers: 4; 34; 1; 14; 47 | Each commit for its turn, 8 s on average with the feed's; the rest presumably for the slower replica | **Faults.** 19 uploads were discarded after 95 to 191 s, and repeated through coordinators. The last three then met a 25 s stall of etcd, and sent their rows a third time |
 | Rights feed over 70% of the rows | No longer than the load | | 275; 437; 510 s from the load's start | Search nodes: 11; 4; 0; 6; 78 | The table's write lock: the slowest tenth waited 49 s for it | It follows each loader's rows |
 | First batch of 60 jobs | 92 s; 3,841 batches an hour over the run | 48 s, or 4,500 an hour: 33.2 GB each at the 41.7 GB/s of raw TCP on the same machines | 58; 72; 92 s | Consumers: 6; 42; 0; 14; 39. Workers: 4; 42; 1; 13; 40 | The consumer's tunnel, whose stages have one thread each; and for 7% of the time, a first row or the job's other machine | **Slower machines:** two of the last three had lost 45 and 54% to their hosts. The third had not; its partner is the likely cause |
 | A batch's first row | | About 50 ms: two rankings in series, and six more round trips | p50 1,078; p95 2,319 ms | | Rankings behind the editors' | 120 streams start together on cold nodes |
