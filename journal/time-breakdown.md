@@ -55,7 +55,10 @@ Means from 20 to 60 s. The pin, at 17 ms, overlaps the ranking and is no longer 
 - Workers logged 5,700 attempts to repair files that had been deleted.
 
 **Wrong guesses.** We expected 256 cores with AVX-512 to be half idle, because 8 cores of one machine serve twice a node's rate. These cores scan at less than half that speed.
-We also took the coordinators' 76 MB/s during the load for lookups of IDs; they were the repeated uploads. Why etcd stalled is unknown, because it logs only errors.
+We also took the coordinators' 76 MB/s during the load for lookups of IDs; they were the repeated uploads.
+
+When etcd stalled, one member's machine was losing 55 to 70% to its host and had no idle time. The members lost their leader, memberships expired, and the other two
+then sent up to 66 MB/s, presumably listings for the nodes' mirrors. etcd logs only errors, so we do not know that the slow member was the leader.
 
 ### The load's tail
 
