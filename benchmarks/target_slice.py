@@ -70,6 +70,12 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     )
     parser.add_argument("--search-options", default="--search-memory 20GiB", metavar="OPTIONS")
     parser.add_argument("--temp-directory", default="/dev/shm", metavar="DIRECTORY")
+    parser.add_argument(
+        "--output-directory",
+        type=Path,
+        metavar="DIRECTORY",
+        help="keeps each machine's logs and results (default: they are deleted)",
+    )
     separator = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     return parser.parse_args(sys.argv[1:separator]), sys.argv[separator + 1 :]
 
@@ -125,7 +131,7 @@ def main() -> int:
                 *("taskset", "-c", cores, options.binary_directory / "pinrank-bench", "machine"),
                 *("--hosts", directory / "hosts", "--host", addresses[index]),
                 *("--credentials", directory, "--temp-dir", directory),
-                *("--output-dir", directory / str(index)),
+                *("--output-dir", (options.output_directory or directory) / str(index)),
                 *format_shared_options(options, bench_options),
             ]
             stdout = subprocess.DEVNULL if index else None
