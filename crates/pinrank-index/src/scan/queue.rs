@@ -19,14 +19,14 @@ use super::work::estimate_scan_cost;
 
 /// While both wait, interactive queries get this many times the work of batch queries.
 const INTERACTIVE_WORK_RATIO: usize = 3;
-/// A scan for interactive queries has room for at least this many batch queries. They about double
-/// the time of a scan that is limited by memory bandwidth.
-const MIN_SHARED_BATCH_QUERIES: usize = 16;
+/// Batch queries may fill a scan for interactive queries up to this size, below which memory bandwidth
+/// takes most of its time.
+const MAX_FILLED_SCAN_QUERIES: usize = 24;
 /// A scan of this many batch queries is compute-bound. It takes no further large request, so that the
 /// results of one request are sent while the next is scanned.
 const MIN_EFFICIENT_BATCH_QUERIES: usize = 48;
-/// A batch request of fewer queries, such as the first slice of a batch, does not wait for larger
-/// ones. So batches that start together all get their first rows early.
+/// A batch request of fewer queries does not wait for larger ones. The first slice of a batch is the
+/// smallest, so batches that start together all get their first rows early.
 const MIN_LARGE_REQUEST_QUERIES: usize = 16;
 
 /// One step of a thread.
@@ -45,6 +45,7 @@ pub enum Task {
 #[derive(Default)]
 struct SegmentWaiters {
     interactive: VecDeque<Waiter>,
+    /// The smallest request is first.
     small_batch: VecDeque<Waiter>,
     large_batch: VecDeque<Waiter>,
     /// Indexed by priority: its key in [`PriorityQueue::segments`], if it has such waiters.
@@ -101,12 +102,15 @@ impl ScanQueue {
             let waiter = Waiter { group: group.clone(), offsets: offsets.clone(), target_index };
             let address = Arc::as_ptr(&waiter.get_target().index).addr();
             let waiters = self.waiters.entry(address).or_default();
-            let list = match (request.priority, request.query_count) {
-                (Interactive, _) => &mut waiters.interactive,
-                (Batch, ..MIN_LARGE_REQUEST_QUERIES) => &mut waiters.small_batch,
-                (Batch, _) => &mut waiters.large_batch,
-            };
-            list.push_back(waiter);
+            match (request.priority, request.query_count) {
+                (Interactive, _) => waiters.interactive.push_back(waiter),
+                (Batch, query_count @ ..MIN_LARGE_REQUEST_QUERIES) => {
+                    let precedes = |other: &Waiter| other.group.request.query_count <= query_count;
+                    let index = waiters.small_batch.partition_point(precedes);
+                    waiters.small_batch.insert(index, waiter);
+                }
+                (Batch, _) => waiters.large_batch.push_back(waiter),
+            }
             waiters.sequence_numbers[request.priority as usize].get_or_insert_with(|| {
                 self.next_sequence_number += 1;
                 let segments = &mut self.queues[request.priority as usize].segments;
@@ -265,7 +269,8 @@ impl SegmentWaiters {
         let interactive_count = move_waiters(&mut self.interactive, all, &mut taken);
         let max_count = match interactive_count {
             0 => MAX_SCAN_QUERIES,
-            count => count.div_ceil(INTERACTIVE_WORK_RATIO).max(MIN_SHARED_BATCH_QUERIES),
+            count => (count.div_ceil(INTERACTIVE_WORK_RATIO))
+                .max(MAX_FILLED_SCAN_QUERIES.saturating_sub(count)),
         };
         let max_small_count = if self.large_batch.is_empty() { max_count } else { max_count / 2 };
         let small_count = move_waiters(&mut self.small_batch, [max_small_count; 2], &mut taken);

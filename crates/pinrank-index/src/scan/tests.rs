@@ -94,8 +94,9 @@ fn query_joins_a_running_cycle_and_ends_one_cycle_later() {
 }
 
 #[test]
-fn interactive_scan_takes_a_third_as_many_batch_queries_but_at_least_16() {
-    for (interactive_count, expected_counts) in [(1, [17, 184]), (150, [200, 150])] {
+fn interactive_scan_takes_a_third_as_many_batch_queries_or_fills_up_to_24() {
+    for (interactive_count, expected_counts) in [(1, [24, 177]), (21, [28, 193]), (150, [200, 150])]
+    {
         let (mut scanner, table) = (TestScanner::new(), create_table(1, 100));
         let _batch = scanner.push_request(&table, 200, Batch);
         let _search = scanner.push_request(&table, interactive_count, Interactive);
@@ -138,6 +139,16 @@ fn small_batch_request_overtakes_large_ones_which_are_merged_only_up_to_48_queri
     let (mut scanner, table) = (TestScanner::new(), create_table(1, 100));
     let _batches = [250, 20, 20, 20, 30, 2].map(|count| scanner.push_request(&table, count, Batch));
     assert_eq!(scanner.run_all_tasks(), [252, 60, 30]);
+}
+
+#[test]
+fn first_slice_of_a_batch_overtakes_the_later_slices_of_others() {
+    let (mut scanner, table) = (TestScanner::new(), create_table(3, 100));
+    let _later_slices = [4; 20].map(|count| scanner.push_request(&table, count, Batch));
+    let mut first_slice = scanner.push_request(&table, 2, Batch);
+    let _search = scanner.push_request(&table, 21, Interactive);
+    scanner.run_until_answered(&mut first_slice);
+    assert_eq!(scanner.take_query_counts(), [28; 3]);
 }
 
 #[test]
