@@ -36,6 +36,8 @@ const MAX_ROUND_COUNT: usize = 100;
 /// From this round on, a job selects its segments by their packs. Moved rows then make it stale
 /// instead of escaping it, so it eventually gets exclusive admission.
 const FIRST_PACK_SELECTION_ROUND: usize = 2;
+/// The rewrite, the load and the optimization of a job take similar times. See journal/search-cold-start.md.
+const JOB_STAGE_COUNT: usize = 3;
 
 /// What one compaction rewrites.
 struct Targets {
@@ -124,12 +126,12 @@ impl TableWriter {
         self.merge_index_files(table, false).await
     }
 
-    /// A job occupies one worker, and then waits for the search nodes that index its output. Those
-    /// limit their own background work, so one job for each only keeps them from idling.
+    /// A job occupies one worker, and then waits for the search nodes that load and index its output.
+    /// Both limit their own work, so further jobs only keep them from idling.
     fn count_concurrent_jobs(&self) -> usize {
         let search_node_count =
             self.context.membership.get_nodes().iter().filter(|node| node.roles.search).count();
-        search_node_count.min(self.list_rewriters().len()).max(1)
+        (JOB_STAGE_COUNT * search_node_count.min(self.list_rewriters().len())).max(1)
     }
 
     /// Returns when the segments that `policy` selects in the head are no longer in it.
