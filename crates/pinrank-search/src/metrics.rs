@@ -9,6 +9,8 @@ pinrank_core::define_metrics! {
         "Rows times queries of the scans, before filters and pruning";
     LOAD_SECONDS: Histogram = "pinrank_search_load_seconds",
         "Time to load a segment", create_doubling_buckets(0.001);
+    OPTIMIZATION_SECONDS: Histogram = "pinrank_search_optimization_seconds",
+        "Time to optimize or refit the index of a segment", create_doubling_buckets(0.001);
     PROBE_SPEED: Histogram = "pinrank_search_probe_pairs_per_second",
         "Samples of the node's speed, by which it gets rows", create_doubling_buckets(5e7);
     SHARD_MOVES: IntCounter = "pinrank_search_shard_moves_total",

@@ -37,7 +37,7 @@ pub struct CodeFilter {
 
 struct Source {
     condition: Arc<KeyCondition>,
-    columns: Vec<Arc<ColumnCodes>>,
+    columns: Arc<[Arc<ColumnCodes>]>,
 }
 
 pub(crate) struct Matches {
@@ -51,7 +51,8 @@ impl CodeFilter {
     ///
     /// # Panics
     /// If `columns` is empty, or its codes differ in their rows or order.
-    pub fn new(condition: Arc<KeyCondition>, columns: Vec<Arc<ColumnCodes>>) -> Self {
+    pub fn new(condition: Arc<KeyCondition>, columns: impl Into<Arc<[Arc<ColumnCodes>]>>) -> Self {
+        let columns = columns.into();
         let get_rows =
             |codes: &ColumnCodes| (codes.row_count, codes.order.as_ref().map(Arc::as_ptr));
         assert!(
@@ -61,6 +62,17 @@ impl CodeFilter {
         let order = columns[0].order.as_ref().map(Arc::downgrade).unwrap_or_default();
         let source = Mutex::new(Some(Arc::new(Source { condition, columns })));
         Self { source, matches: OnceLock::new(), order }
+    }
+
+    /// Returns whether the key ranges of `columns` show that no row satisfies `condition`.
+    pub fn is_out_of_range(condition: &KeyCondition, columns: &[Arc<ColumnCodes>]) -> bool {
+        match condition {
+            KeyCondition::And(operands) => {
+                operands.iter().any(|operand| Self::is_out_of_range(operand, columns))
+            }
+            KeyCondition::Range(..) => Program::new(condition, columns).is_false(),
+            KeyCondition::Not(_) | KeyCondition::Set(..) => false,
+        }
     }
 
     /// Returns the positions of the matching rows, in any order.

@@ -42,7 +42,7 @@ pub struct SearchNode {
     service: Arc<SearchService>,
     recovery: Arc<Recovery>,
     is_ready: watch::Receiver<bool>,
-    _tasks: Arc<[AbortOnDropHandle<()>; 5]>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 6]>,
 }
 
 impl SearchNode {
@@ -96,6 +96,7 @@ impl SearchNode {
             tokio::spawn(tracker.clone().run(ready_sender)),
             tokio::spawn(tracker.speed.clone().run_samples()),
             tokio::spawn(service.segments.clone().run_maintenance()),
+            tokio::spawn(service.segments.clone().run_refits()),
             tokio::spawn(service.clone().run_code_updates(tracker.heads.clone())),
         ];
         Ok(Self {
@@ -143,6 +144,11 @@ impl SearchNode {
             .iter()
             .map(|segment| segment.get_index())
             .collect()
+    }
+
+    #[cfg(test)]
+    pub(crate) async fn block_background_tasks(&self) -> impl Sized + use<> {
+        self.service.segments.loader.background_budget.acquire_permit().await
     }
 
     #[cfg(test)]

@@ -201,13 +201,16 @@ impl TestTable {
         request: &RankRequest,
         query: &[f32],
     ) -> Vec<(f64, i64, RowAddress)> {
-        let percent = request
-            .filter
-            .as_ref()
-            .map_or(100, |filter| filter.trim_start_matches("bucket < ").parse().unwrap());
+        let is_match =
+            |id: i64| match request.filter.as_ref().and_then(|text| text.rsplit_once(' ')) {
+                None => true,
+                Some(("bucket <", percent)) => id % 100 < percent.parse().unwrap(),
+                Some(("id >=", min_id)) => id >= min_id.parse().unwrap(),
+                Some(filter) => panic!("the test table cannot evaluate {filter:?}"),
+            };
         let metric = request.snapshot.schema.metric();
         let mut rows: Vec<_> = list_live_rows(&request.snapshot)
-            .filter(|(id, _)| id % 100 < percent)
+            .filter(|&(id, _)| is_match(id))
             .map(|(id, address)| {
                 (compute_score(metric, query, &self.vectors[id as usize]), id, address)
             })

@@ -1,7 +1,9 @@
 //! Gathers rows within a size limit. A segment's mean row bounds nothing, because a request may
 //! select only its largest rows, and each of them many times.
 
-use arrow::array::{RecordBatch, new_null_array};
+use std::mem::replace;
+
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::concat_batches;
 use pinrank_client::{find_batch_end, measure_array, measure_rows};
 use pinrank_core::Result;
@@ -12,6 +14,16 @@ use crate::protocol::{Bounded, Oversized};
 
 /// The most that is read before the limit is checked again, unless one row is larger.
 const STEP_BYTES: usize = 2 << 20;
+/// If no row of a segment can exceed this, its rows are not measured one by one, which would miss the
+/// CPU's caches once for each value.
+const MAX_UNMEASURED_ROW_BYTES: usize = 16 << 10;
+
+/// Returns the size of the largest value of `array`.
+pub(crate) fn measure_largest_value(array: &ArrayRef) -> usize {
+    let measure_values =
+        || (0..array.len()).map(|row| measure_array(array, row..row + 1)).max().unwrap_or(0);
+    array.data_type().primitive_width().unwrap_or_else(measure_values)
+}
 
 impl PartSegments {
     /// Like [`Self::gather_rows`], unless the rows' mean size exceeds `max_row_bytes`.
@@ -25,7 +37,10 @@ impl PartSegments {
             return self.gather_rows(rows, columns).map(Ok);
         };
         let max_bytes = max_row_bytes.saturating_mul(rows.len());
-        let sizes = self.measure_reads(rows, columns)?;
+        let sizes = match self.bound_row_bytes(rows, columns) {
+            Some(row_bytes @ ..=MAX_UNMEASURED_ROW_BYTES) => vec![row_bytes; rows.len()],
+            _ => self.measure_reads(rows, columns)?,
+        };
         if let Some(&row_bytes) = sizes.iter().find(|&&size| size > max_bytes.max(STEP_BYTES)) {
             return Ok(Err(Oversized { row_bytes }));
         }
@@ -42,6 +57,19 @@ impl PartSegments {
             start = end;
         }
         Ok(Ok(concat_batches(batches[0].schema_ref(), &batches)?))
+    }
+
+    /// Returns a bound on the memory that gathering any of `rows` takes, if their segments are in memory
+    /// and have all `columns`.
+    fn bound_row_bytes(&self, rows: &[(usize, usize)], columns: &[usize]) -> Option<usize> {
+        let mut is_visited = vec![false; self.segments.len()];
+        let mut indexes = rows.iter().filter(|row| !replace(&mut is_visited[row.0], true));
+        indexes.try_fold(0, |max_bytes: usize, &(index, _)| {
+            let segment = &self.segments[index];
+            let sizes = segment.max_value_sizes.get().filter(|_| !segment.reads_files())?;
+            let stored_bytes: Option<usize> = columns.iter().map(|&column| sizes.get(column)).sum();
+            Some(max_bytes.max(stored_bytes? + segment.patches.bound_row_bytes()))
+        })
     }
 
     /// Returns the memory that gathering each of `rows` takes, without I/O. It includes values that

@@ -27,6 +27,8 @@ use crate::protocol::capacity::Capacity;
 /// A segment that the node does not own is dropped after this long without use. Until then it
 /// serves older snapshots, and queries whose new owner is still loading it.
 pub(crate) const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a lost segment that no ranking has read. Only requests that are under way still need it.
+const UNRANKED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A running or finished load. It continues when all its clones are dropped.
@@ -90,6 +92,13 @@ impl Entry {
             || self.get_loaded().is_none_or(|segment| Arc::strong_count(segment) > 1)
     }
 
+    fn is_idle(&self) -> bool {
+        let is_unranked =
+            self.is_obsolete && !self.get_loaded().is_some_and(|item| item.is_ranked());
+        let timeout = if is_unranked { UNRANKED_IDLE_TIMEOUT } else { SEGMENT_IDLE_TIMEOUT };
+        self.last_use_time.elapsed() >= timeout
+    }
+
     pub fn is_overflow(&self) -> bool {
         self.allocation == Allocation::Overflow
     }
@@ -115,6 +124,8 @@ pub(crate) struct CacheState {
     pub loading_bytes: usize,
     /// An upper bound on the filter codes that are being created.
     pub encoding_bytes: usize,
+    /// How much patch values may grow before the segments must be measured again.
+    pub headroom_bytes: usize,
     /// Whether `owned` has been set since the node started.
     pub is_ownership_known: bool,
     local_files: Option<Arc<LocalFiles>>,
@@ -356,10 +367,13 @@ impl SegmentCache {
         (!segment.is_damaged()).then_some(segment)
     }
 
-    /// Waits until the index of `segment` needs no more work, or its optimization has failed.
+    /// Waits until the first optimization of `segment` has ended, if it needs one.
     pub async fn wait_until_optimized(&self, segment: &Arc<LoadedSegment>) {
-        self.loader.schedule_optimization(segment);
-        segment.is_optimizing.subscribe().wait_for(|is_optimizing| !is_optimizing).await.ok();
+        if !segment.is_indexed() {
+            self.loader.schedule_optimization(segment);
+            let has_ended = |is_optimizing: &bool| !is_optimizing || segment.is_indexed();
+            segment.is_optimizing.subscribe().wait_for(has_ended).await.ok();
+        }
     }
 
     fn get_or_create_entry<'a>(
@@ -465,23 +479,14 @@ impl SegmentCache {
         (state.owned, state.is_ownership_known) = (owned, true);
     }
 
-    /// Drops the segments that are neither owned nor recently used, and optimizes the indexes of
-    /// owned ones again if their queries have changed.
+    /// Drops the segments that are neither owned nor recently used.
     pub fn drop_idle_segments(&self) {
         let mut state = self.state.lock();
         let CacheState { entries, owned, .. } = &mut *state;
         let is_idle = |id: &FileId, entry: &mut Entry| {
-            !owned.contains_key(id)
-                && !entry.is_in_use()
-                && entry.last_use_time.elapsed() >= SEGMENT_IDLE_TIMEOUT
+            !owned.contains_key(id) && !entry.is_in_use() && entry.is_idle()
         };
         let idle_entries: Vec<_> = entries.extract_if(is_idle).collect();
-        let owned_entries = owned.keys().filter_map(|id| entries.get(id));
-        for segment in
-            owned_entries.filter(|entry| !entry.is_overflow()).flat_map(Entry::get_loaded)
-        {
-            self.loader.schedule_optimization(segment);
-        }
         metrics::SEGMENT_BYTES.set(state.count_memory_bytes() as i64);
         if !idle_entries.is_empty() {
             // Unmapping a large segment takes milliseconds.

@@ -1,8 +1,8 @@
 //! A segment whose IDs and scan structures are in memory. Its rows are there too, or in a file.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
@@ -10,6 +10,7 @@ use pinrank_index::{QuerySample, RowMask, SegmentIndex, VectorSource};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
+use super::bounded_gather::measure_largest_value;
 use super::filter_codes::FilterCodes;
 use super::filter_columns::FilterColumns;
 use super::patches::SegmentPatches;
@@ -33,6 +34,8 @@ pub(crate) struct TableUsage {
     /// The columns that the general evaluator has read.
     pub filter_columns: Mutex<BTreeSet<usize>>,
     pub coded_columns: FilterColumns,
+    /// It grows after each change of [`LoadedSegment::get_index`].
+    pub replaced_index_count: AtomicU64,
 }
 
 pub(crate) struct LoadedSegment {
@@ -49,8 +52,11 @@ pub(crate) struct LoadedSegment {
     pub is_optimizing: watch::Sender<bool>,
     /// Whether the index has been optimized, or needed no optimization when it was loaded.
     is_indexed: AtomicBool,
+    is_ranked: AtomicBool,
     /// The size of the rows when they are in memory, without their IDs.
     pub row_bytes: usize,
+    /// The size of each column's largest value. It is set once the rows have been in memory.
+    pub max_value_sizes: OnceLock<Vec<usize>>,
     /// That of any version. Only the ID column, the vector column and the metric apply to the rows.
     schema: Arc<TableSchema>,
     files: Option<Arc<SegmentFiles>>,
@@ -85,11 +91,19 @@ impl LoadedSegment {
             }
             SegmentRows::File(rows) => rows.file.column_sizes().iter().sum(),
         };
+        let max_value_sizes = match &rows {
+            SegmentRows::Memory(columns) => {
+                OnceLock::from(Vec::from_iter(columns.iter().map(measure_largest_value)))
+            }
+            SegmentRows::File(_) => OnceLock::new(),
+        };
         Ok(Self {
             id,
+            max_value_sizes,
             row_bytes: column_bytes.saturating_sub(ids.inner().len()),
             id_index,
             is_indexed: AtomicBool::new(!index.needs_optimization()),
+            is_ranked: AtomicBool::new(false),
             patches: SegmentPatches::new(files.clone()),
             state: Mutex::new((
                 rows,
@@ -133,6 +147,15 @@ impl LoadedSegment {
 
     pub fn is_indexed(&self) -> bool {
         self.is_indexed.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether any ranking has read the segment, so that a batch may still be pinned to it.
+    pub fn is_ranked(&self) -> bool {
+        self.is_ranked.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_ranked(&self) {
+        self.is_ranked.store(true, Ordering::Relaxed);
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -180,6 +203,7 @@ impl LoadedSegment {
     pub fn move_rows_to_memory(&self) -> Result<()> {
         let SegmentRows::File(rows) = self.get_rows() else { return Ok(()) };
         let columns = rows.file.read_columns(&Vec::from_iter(0..rows.file.column_sizes().len()))?;
+        self.max_value_sizes.get_or_init(|| columns.iter().map(measure_largest_value).collect());
         self.replace_state(Some(SegmentRows::Memory(columns.into())), None);
         Ok(())
     }
@@ -201,6 +225,7 @@ impl LoadedSegment {
         let index = index.unwrap_or_else(|| SegmentIndex::clone(&state.1));
         let index = index.with_vector_source(get_vector_source(&self.schema, &rows));
         let previous = std::mem::replace(&mut *state, (rows, Arc::new(index)));
+        self.usage.replaced_index_count.fetch_add(1, Ordering::Release);
         // Freeing it can take milliseconds.
         drop(state);
         drop(previous);

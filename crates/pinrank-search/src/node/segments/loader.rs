@@ -1,8 +1,9 @@
-//! Loads segments from the storage or from local files, and optimizes their indexes.
+//! Loads segments from the storage or from local files.
 
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, Result, TableId, TableSchema};
@@ -13,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::loaded_segment::{LoadedSegment, TableUsage};
+use super::optimizer::OptimizerLimits;
 use super::rows::{FileRows, SegmentRows};
 use crate::SearchConfig;
 use crate::metrics;
@@ -26,11 +28,6 @@ use crate::protocol::capacity::estimate_required_bytes;
 /// The files of one load priority that are being loaded take at most this part of the memory budget, and
 /// so do their decoded rows. A larger segment is loaded alone. See journal/search-memory.md.
 const LOAD_BUDGET_DIVISOR: usize = 20;
-/// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
-const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
-/// An optimization takes over twice the size of its vectors, outside the budget. The allowance in
-/// docs/sizing.md covers vectors of this size plus 9/32 of the budget, so all of them from 512 MiB on.
-const BASE_OPTIMIZED_VECTOR_BYTES: usize = 48 << 20;
 /// The allocator's own checks keep up with smaller allocations.
 const MIN_PREPARED_BYTES: u64 = 48 << 20;
 
@@ -61,25 +58,18 @@ pub(crate) struct SegmentLoader {
     pub local_files: Option<Arc<LocalFiles>>,
     pub background_budget: Arc<BackgroundBudget>,
     pub id_index: Arc<IdIndex>,
+    pub optimizer_limits: OptimizerLimits,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
     urgent_permits: Arc<Semaphore>,
     background_permits: Arc<Semaphore>,
     permit_count: u64,
     bytes_per_permit: u64,
-    /// `None` if indexes are not optimized.
-    optimizer_permits: Option<Arc<Semaphore>>,
-    /// Whether the budget is too small for a large optimization beside a background load.
-    has_single_optimizer: bool,
-    /// A segment with larger vectors keeps its flat index.
-    max_optimized_vector_bytes: usize,
     prepare_allocation: fn(u64),
 }
 
 impl SegmentLoader {
     pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
-        let optimizer_count =
-            (config.memory_budget_bytes / BUDGET_BYTES_PER_OPTIMIZER).clamp(1, config.thread_count);
         let permit_count = config.get_load_concurrency();
         let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
@@ -91,19 +81,14 @@ impl SegmentLoader {
                 .map(Arc::new),
             background_budget: Arc::new(BackgroundBudget::new(config.thread_count)),
             id_index: IdIndex::new(),
+            optimizer_limits: OptimizerLimits::new(config),
             storage,
             usages: Mutex::default(),
             urgent_permits: Arc::new(Semaphore::new(permit_count)),
             background_permits: Arc::new(Semaphore::new(permit_count)),
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
-            has_single_optimizer: optimizer_count == 1,
-            max_optimized_vector_bytes: BASE_OPTIMIZED_VECTOR_BYTES
-                + config.memory_budget_bytes / 32 * 9,
             prepare_allocation: config.prepare_allocation,
-            optimizer_permits: config
-                .optimizes_indexes
-                .then(|| Semaphore::new(optimizer_count).into()),
         })
     }
 
@@ -166,11 +151,7 @@ impl SegmentLoader {
             None => {
                 let segment = source.segment;
                 // The decoder's buffers grow by doubling.
-                prepare_memory(
-                    self.prepare_allocation,
-                    segment.file.length + 2 * segment.memory_bytes,
-                )
-                .await;
+                self.prepare_memory(segment.file.length + 2 * segment.memory_bytes).await;
                 let bytes = match promotion.is_cancelled() {
                     true => self.storage.read_file(&segment.file).await?,
                     false => self.storage.read_file_in_background(&segment.file).await?,
@@ -208,47 +189,42 @@ impl SegmentLoader {
         if is_quick_to_load(segment) {
             return [None, None];
         }
-        let count = self.count_permits(segment.file.length.max(segment.memory_bytes));
-        let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count);
+        let byte_count = segment.file.length.max(segment.memory_bytes);
         let acquire_background = async {
-            let memory_permits = acquire(&self.background_permits).await.ok();
+            let memory_permits = self.acquire_background_memory(byte_count).await;
             [memory_permits, Some(self.background_budget.acquire_permit().await)]
         };
         match promotion.run_until_cancelled(acquire_background).await {
             Some(permits) => permits,
-            None => [acquire(&self.urgent_permits).await.ok(), None],
+            None => [self.acquire_memory(&self.urgent_permits, byte_count).await, None],
         }
     }
 
-    fn count_permits(&self, byte_count: u64) -> u32 {
-        byte_count.div_ceil(self.bytes_per_permit).min(self.permit_count) as u32
+    /// Waits until background loads leave room for `byte_count` more bytes.
+    pub fn acquire_background_memory(
+        &self,
+        byte_count: u64,
+    ) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        self.acquire_memory(&self.background_permits, byte_count)
     }
 
-    /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
-    pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
-        let Some(permits) = self.optimizer_permits.clone() else { return };
-        if segment.count_vector_bytes() > self.max_optimized_vector_bytes
-            || !segment.get_index().needs_optimization()
-            || segment.is_optimizing.send_replace(true)
-        {
-            return;
-        }
-        let (byte_count, prepare_allocation) = (segment.row_bytes as u64, self.prepare_allocation);
-        let permit_count = u32::from(self.has_single_optimizer) * self.count_permits(byte_count);
-        let memory_permits = self.background_permits.clone().acquire_many_owned(permit_count);
-        // A weak reference lets the cache evict the segment meanwhile.
-        let (segment, budget) = (Arc::downgrade(segment), self.background_budget.clone());
-        tokio::spawn(async move {
-            let _permits =
-                (permits.acquire().await, memory_permits.await, budget.acquire_permit().await);
-            prepare_memory(prepare_allocation, byte_count).await;
-            let Some(segment) = segment.upgrade() else { return };
-            let optimized = segment.clone();
-            if let Err(error) = run_at_low_priority(move || optimized.optimize_index()).await {
-                tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
+    fn acquire_memory(
+        &self,
+        permits: &Arc<Semaphore>,
+        byte_count: u64,
+    ) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        let count = byte_count.div_ceil(self.bytes_per_permit).min(self.permit_count);
+        permits.clone().acquire_many_owned(count as u32).map(Result::ok)
+    }
+
+    /// Calls [`SearchConfig::prepare_allocation`] if `byte_count` is large.
+    pub fn prepare_memory(&self, byte_count: u64) -> impl Future<Output = ()> + use<> {
+        let prepare_allocation = self.prepare_allocation;
+        async move {
+            if byte_count >= MIN_PREPARED_BYTES {
+                tokio::task::spawn_blocking(move || prepare_allocation(byte_count)).await.ok();
             }
-            segment.is_optimizing.send_replace(false);
-        });
+        }
     }
 
     /// Lists the query samples of all tables.
@@ -265,13 +241,6 @@ impl SegmentLoader {
             usages.insert(table_id, Arc::downgrade(&usage));
             usage
         })
-    }
-}
-
-/// Calls [`SearchConfig::prepare_allocation`] if `byte_count` is large.
-async fn prepare_memory(prepare_allocation: fn(u64), byte_count: u64) {
-    if byte_count >= MIN_PREPARED_BYTES {
-        tokio::task::spawn_blocking(move || prepare_allocation(byte_count)).await.ok();
     }
 }
 

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use parking_lot::Mutex;
 use pinrank_core::Result;
 use pinrank_table::{PatchList, SegmentEntry, Snapshot};
 
 use super::loaded_segment::LoadedSegment;
 use super::patches::PatchPin;
 use super::rows::gather_rows;
+use super::shared_targets::SharedTargets;
 use crate::node::ids::find_id_rows;
 
 /// All segments of a part or consecutive ones, with their snapshot.
@@ -25,6 +27,7 @@ pub(crate) struct PartSegments {
     pub patch_lists: Vec<PatchList>,
     /// Keeps the values of `patch_lists` loaded.
     pub patch_pins: Vec<PatchPin>,
+    pub shared_targets: Mutex<Option<Arc<SharedTargets>>>,
 }
 
 impl PartSegments {
@@ -35,8 +38,17 @@ impl PartSegments {
         indexes: Vec<u32>,
         segments: Vec<Arc<LoadedSegment>>,
     ) -> Self {
-        let (patch_lists, patch_pins) = Default::default();
-        Self { snapshot, offset, is_complete: false, indexes, segments, patch_lists, patch_pins }
+        let (is_complete, patch_lists, patch_pins, shared_targets) = Default::default();
+        Self {
+            snapshot,
+            offset,
+            is_complete,
+            indexes,
+            segments,
+            patch_lists,
+            patch_pins,
+            shared_targets,
+        }
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = &SegmentEntry> {

@@ -116,17 +116,16 @@ impl PatchLoader {
             let insert_values = move || {
                 let ids = SegmentValues::get_file_ids(&schema, &batch)?.unwrap_or_default();
                 let id_rows = find_id_rows(segments.iter().map(|segment| &segment.id_index), ids);
-                segments.iter().zip(id_rows).try_for_each(|(segment, id_rows)| {
+                segments.iter().zip(id_rows).try_fold(0, |byte_count, (segment, id_rows)| {
                     let row_count = segment.row_count();
                     let values = SegmentValues::select(&schema, &batch, id_rows, row_count)?;
-                    segment.patches.insert_values(file.id, values);
-                    Ok(())
+                    Ok(byte_count + segment.patches.insert_values(file.id, values))
                 })
             };
-            run_computation(is_expensive, insert_values).await?;
+            let byte_count = run_computation(is_expensive, insert_values).await?;
             // The next file waits until the values of this one fit in the budget.
             tokio::spawn(async move {
-                cache.free_excess_memory().await;
+                cache.charge_patch_bytes(byte_count).await;
                 drop(permits);
             });
             Ok(())

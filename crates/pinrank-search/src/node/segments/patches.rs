@@ -12,6 +12,7 @@ use pinrank_core::{Error, FileId, Result};
 use pinrank_table::{PatchList, SegmentValues};
 use tokio::time::Instant;
 
+use super::bounded_gather::measure_largest_value;
 use super::cache::SEGMENT_IDLE_TIMEOUT;
 use crate::node::files::local_files::SegmentFiles;
 use crate::node::files::value_file::ValueFile;
@@ -40,6 +41,7 @@ enum Location {
 struct Entry {
     location: Location,
     size: MovableValues,
+    max_row_bytes: usize,
     /// Each [`PatchPin`] of the values has a clone.
     token: Arc<()>,
     last_use_time: Instant,
@@ -102,16 +104,26 @@ impl SegmentPatches {
         true
     }
 
-    pub fn insert_values(&self, file_id: FileId, values: SegmentValues) {
+    /// Returns the memory that `values` take.
+    pub fn insert_values(&self, file_id: FileId, values: SegmentValues) -> usize {
         let (byte_count, row_count) =
             (values.batch.get_array_memory_size(), values.batch.num_rows());
+        let total_bytes = byte_count + values.index.memory_bytes();
+        let max_row_bytes = values.batch.columns().iter().map(measure_largest_value).sum();
         self.state.lock().entries.entry(file_id).or_insert(Entry {
             location: Location::Memory(Arc::new(values)),
             size: MovableValues { file_id, byte_count, row_count },
+            max_row_bytes,
             token: Arc::default(),
             last_use_time: Instant::now(),
             has_been_pinned: false,
         });
+        total_bytes
+    }
+
+    /// Returns a bound on the size of all values that the loaded patch files have for any one row.
+    pub fn bound_row_bytes(&self) -> usize {
+        self.state.lock().entries.values().map(|entry| entry.max_row_bytes).sum()
     }
 
     /// Answers like [`SegmentValues::locate_rows`] for the pinned values of `file_id`.

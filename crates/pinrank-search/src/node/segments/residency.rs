@@ -94,6 +94,8 @@ impl SegmentCache {
         if is_quick_to_load(segment) {
             return 0;
         }
+        // The load then reuses the memory of the segments that an earlier compaction replaced.
+        self.drop_idle_segments();
         let byte_count = (segment.file.length + segment.memory_bytes) as usize;
         self.state.lock().loading_bytes += byte_count;
         if self.count_excess_bytes(&self.state.lock()) > 0 {
@@ -102,10 +104,13 @@ impl SegmentCache {
         byte_count
     }
 
+    fn compute_memory_limit(&self, state: &CacheState) -> usize {
+        (self.budget_bytes.saturating_sub(state.loading_bytes))
+            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(MAX_USED_PERCENT))
+    }
+
     fn count_excess_bytes(&self, state: &CacheState) -> usize {
-        let limit_bytes = (self.budget_bytes.saturating_sub(state.loading_bytes))
-            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(MAX_USED_PERCENT));
-        state.count_memory_bytes().saturating_sub(limit_bytes)
+        state.count_memory_bytes().saturating_sub(self.compute_memory_limit(state))
     }
 
     /// Returns the memory above [`MAX_PARTIAL_PERCENT`], if that applies. It can exceed all rows, so
@@ -138,6 +143,22 @@ impl SegmentCache {
             self.move_excess_to_files().await;
         }
         self.evict_filter_data().await;
+        let mut state = self.state.lock();
+        state.headroom_bytes =
+            self.compute_memory_limit(&state).saturating_sub(state.count_memory_bytes());
+    }
+
+    /// Like [`Self::free_excess_memory`] after patch values have grown by `byte_count`, but in constant
+    /// time while they fit.
+    pub async fn charge_patch_bytes(self: &Arc<Self>, byte_count: usize) {
+        let headroom_bytes = {
+            let mut state = self.state.lock();
+            state.headroom_bytes = state.headroom_bytes.saturating_sub(byte_count);
+            state.headroom_bytes
+        };
+        if headroom_bytes == 0 {
+            self.free_excess_memory().await;
+        }
     }
 
     async fn move_excess_to_files(self: &Arc<Self>) {

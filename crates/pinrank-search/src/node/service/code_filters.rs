@@ -1,40 +1,46 @@
 //! Evaluates filters on codes: for the targets of a scan, and for predicates that select rows.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use futures::future::try_join_all;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{KeyPredicate, Result};
-use pinrank_index::{CodeFilter, ScanTarget, SegmentIndex};
+use pinrank_index::{CodeFilter, ColumnCodes, ScanTarget, SegmentIndex};
 use roaring::RoaringBitmap;
 
 use super::SearchService;
 use crate::node::filter::parser::ParsedFilter;
 use crate::node::filter::slots::{CachedCodeFilter, FilterSlot, MIN_CHEAP_USE_COUNT};
-use crate::node::segments::filter_codes::{CodeRequest, EncodedColumn, EncodedColumns};
+use crate::node::segments::filter_codes::{CodeRequest, EncodedColumns};
 use crate::node::segments::filter_columns::FilterColumn;
 use crate::node::segments::part_segments::PartSegments;
+use crate::node::segments::shared_targets::{PartCodes, SharedTargets};
 
 /// Codes follow at most this many changed values without a thread switch.
 pub(crate) const MAX_INLINE_VALUE_COUNT: u64 = 1024;
 
+/// The rows of one segment that satisfy a condition on keys.
+#[derive(Clone)]
+pub(crate) enum CodeMatch {
+    /// A column has no codes.
+    Unknown,
+    NoRows,
+    Rows(Arc<CodeFilter>),
+}
+
 impl SearchService {
-    /// Sets the code filter of each target whose columns have codes.
-    pub async fn add_code_filters(
+    /// Returns the rows of each of the `shared` targets that satisfy `keyed`, a part of `filter`.
+    pub async fn create_code_matches(
         &self,
         loaded: &Arc<PartSegments>,
+        shared: &SharedTargets,
         filter: &ParsedFilter,
         keyed: &KeyPredicate,
-        targets: &mut [ScanTarget],
-    ) -> Result<()> {
-        let usage = loaded.segments.first().map(|segment| &segment.usage);
-        let Some(columns) =
-            usage.and_then(|usage| usage.coded_columns.use_columns(keyed.columns()))
-        else {
-            return Ok(());
+    ) -> Result<Vec<CodeMatch>> {
+        let Some(codes) = self.get_shared_codes(loaded, shared, keyed).await? else {
+            return Ok(vec![CodeMatch::Unknown; loaded.segments.len()]);
         };
-        let Some(encoded) = self.get_codes(loaded, &columns, targets).await? else { return Ok(()) };
         let cache = &self.filter_masks.slots;
         let slots = match cache.record_use(keyed.predicate(), MIN_CHEAP_USE_COUNT) {
             true => {
@@ -42,26 +48,40 @@ impl SearchService {
             }
             false => Vec::new(),
         };
-        // `encoded` holds the leases of all segments, so one condition is valid for all of them.
-        let mut condition = None;
-        for (index, (target, encoded)) in targets.iter_mut().zip(&encoded).enumerate() {
-            if encoded.iter().any(Option::is_none) {
-                continue;
+        let dictionaries = Vec::from_iter(codes.columns.iter().map(|column| &*column.dictionary));
+        let condition = Arc::new(keyed.compile(&dictionaries));
+        let create_match = |(offset, columns): (usize, &Option<Arc<[_]>>)| {
+            let Some(columns) = columns else { return CodeMatch::Unknown };
+            if CodeFilter::is_out_of_range(&condition, columns) {
+                return CodeMatch::NoRows;
             }
-            let encoded = encoded.iter().flatten();
-            let mut create_filter = || {
-                let condition = condition.get_or_insert_with(|| {
-                    Arc::new(keyed.compile(&Vec::from_iter(columns.iter().map(|c| &*c.dictionary))))
-                });
-                let codes = encoded.clone().map(|column| column.codes.clone());
-                Arc::new(CodeFilter::new(condition.clone(), codes.collect()))
-            };
-            target.code_filter = Some(match slots.get(index) {
-                Some(slot) => get_cached_filter(slot, encoded.clone(), create_filter),
+            let create_filter = || Arc::new(CodeFilter::new(condition.clone(), columns.clone()));
+            CodeMatch::Rows(match slots.get(offset) {
+                Some(slot) => get_cached_filter(slot, columns, create_filter),
                 None => create_filter(),
-            });
+            })
+        };
+        Ok(codes.segments.iter().enumerate().map(create_match).collect())
+    }
+
+    /// Returns `None` if the table has too many coded columns, or the node no memory for the codes.
+    async fn get_shared_codes(
+        &self,
+        loaded: &Arc<PartSegments>,
+        shared: &SharedTargets,
+        keyed: &KeyPredicate,
+    ) -> Result<Option<Arc<PartCodes>>> {
+        let usage = loaded.segments.first().map(|segment| &segment.usage);
+        let Some(columns) =
+            usage.and_then(|usage| usage.coded_columns.use_columns(keyed.columns()))
+        else {
+            return Ok(None);
+        };
+        if let Some(codes) = shared.find_codes(&columns) {
+            return Ok(Some(codes));
         }
-        Ok(())
+        let encoded = self.get_codes(loaded, &columns, &shared.all.targets).await?;
+        Ok(encoded.map(|encoded| shared.insert_codes(columns, encoded)))
     }
 
     /// Returns the rows of each segment that satisfy `filter`, or `None` if its codes cannot tell.
@@ -82,15 +102,21 @@ impl SearchService {
         let Some(keyed) = keyed.filter(is_encoded) else {
             return Ok(vec![None; loaded.segments.len()]);
         };
-        let indexes = loaded.segments.iter().map(|segment| segment.get_index());
-        let mut targets = Vec::from_iter(indexes.map(ScanTarget::new));
-        self.add_code_filters(loaded, filter, keyed, &mut targets).await?;
-        let list_matches = |ScanTarget { index, code_filter, .. }: &ScanTarget| {
-            let mut positions = code_filter.as_ref()?.list_positions(index);
+        let shared = self.get_shared_targets(loaded).await?;
+        let code_matches = self.create_code_matches(loaded, &shared, filter, keyed).await?;
+        let list_matches = |(code_match, target): (CodeMatch, &ScanTarget)| {
+            let mut positions = match code_match {
+                CodeMatch::Unknown => return None,
+                CodeMatch::NoRows => Vec::new(),
+                CodeMatch::Rows(code_filter) => code_filter.list_positions(&target.index),
+            };
             positions.sort_unstable();
             Some(RoaringBitmap::from_iter(positions))
         };
-        run_blocking(move || Ok(targets.iter().map(list_matches).collect())).await
+        run_blocking(move || {
+            Ok(code_matches.into_iter().zip(&*shared.all.targets).map(list_matches).collect())
+        })
+        .await
     }
 
     /// Returns the codes of `columns` for each target, and creates those that do not exist. Returns
@@ -175,18 +201,17 @@ impl SearchService {
 }
 
 /// Returns the filter in `slot` if it is for `columns`, and otherwise replaces it.
-fn get_cached_filter<'a>(
+fn get_cached_filter(
     slot: &FilterSlot,
-    columns: impl Iterator<Item = &'a EncodedColumn> + Clone,
-    mut create_filter: impl FnMut() -> Arc<CodeFilter>,
+    columns: &[Arc<ColumnCodes>],
+    create_filter: impl FnOnce() -> Arc<CodeFilter>,
 ) -> Arc<CodeFilter> {
     let mut cached = slot.code_filter.lock();
-    let addresses = columns.clone().map(|column| Arc::as_ptr(&column.codes));
-    if let Some(CachedCodeFilter { columns, filter }) = &*cached
-        && columns.iter().map(|codes| codes.as_ptr()).eq(addresses)
+    if let Some(CachedCodeFilter { columns: cached_columns, filter }) = &*cached
+        && cached_columns.iter().map(Weak::as_ptr).eq(columns.iter().map(Arc::as_ptr))
     {
         return filter.clone();
     }
-    let columns = columns.map(|column| Arc::downgrade(&column.codes)).collect();
+    let columns = columns.iter().map(Arc::downgrade).collect();
     cached.insert(CachedCodeFilter { columns, filter: create_filter() }).filter.clone()
 }

@@ -103,11 +103,6 @@ impl FileCache for SearchService {
     fn remove_query_data(&self, revision: Revision) -> bool {
         let samples = self.segments.loader.list_query_samples();
         samples.iter().for_each(|sample| sample.advance_epoch(revision));
-        for segment in self.segments.list_loaded_segments() {
-            if segment.get_index().is_fitted_to_queries() {
-                self.segments.loader.schedule_optimization(&segment);
-            }
-        }
         !samples.iter().any(|sample| sample.has_aggregates_before(revision))
     }
 }
@@ -131,6 +126,7 @@ impl SearchService {
             }
         }
         let rank = |loaded: Arc<PartSegments>| {
+            loaded.segments.iter().for_each(|segment| segment.mark_ranked());
             if loaded.is_complete {
                 self.part_cache.insert_part(&part.selection, &loaded);
             }
@@ -153,19 +149,20 @@ impl SearchService {
         loaded: Arc<PartSegments>,
         operation: &RankRows,
     ) -> Result<RankOutput> {
-        let targets = measure_phase("masks", self.create_targets(&loaded, operation)).await?;
+        let selected = measure_phase("masks", self.select_targets(&loaded, operation)).await?;
         let queries = operation.queries.iter().map(|query| ScanQuery {
             vector: query.decode_vector(),
             k: operation.quota,
             min_score: query.min_score,
-            targets: targets.clone(),
+            targets: selected.targets.clone(),
         });
         let scan = self.scheduler.push_queries(queries.collect(), operation.priority)?;
-        let hit_lists =
+        let mut hit_lists =
             (measure_phase("scan", scan).await).map_err(|_| Error::internal("a scan panicked"))?;
-        if targets.iter().any(|target| target.index.has_failed_read()) {
+        if selected.targets.iter().any(|target| target.index.has_failed_read()) {
             return Err(Error::unavailable("a scan could not read the vectors of a segment"));
         }
+        selected.convert_hits(&mut hit_lists);
         let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
         let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT
             || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;

@@ -1,55 +1,97 @@
 //! Turns the segments of a part into the targets of a scan. See journal/filter-codes.md.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pinrank_core::Result;
 use pinrank_index::ScanTarget;
 
 use super::SearchService;
+use super::code_filters::CodeMatch;
 use crate::node::filter::masks::MaskRequest;
 use crate::node::filter::parser::ParsedFilter;
 use crate::node::filter::slots::{MIN_CHEAP_USE_COUNT, MIN_USE_COUNT};
 use crate::node::segments::part_segments::PartSegments;
+use crate::node::segments::shared_targets::{SelectedTargets, SharedTargets};
 use crate::protocol::RankRows;
 
 impl SearchService {
-    /// Returns the live rows of each segment that match the filter of `operation`.
-    pub async fn create_targets(
+    /// Returns the live rows that match the filter of `operation`.
+    pub async fn select_targets(
         &self,
         loaded: &Arc<PartSegments>,
         operation: &RankRows,
-    ) -> Result<Arc<[ScanTarget]>> {
-        let PartSegments { snapshot, segments, .. } = &**loaded;
-        let mut targets = Vec::with_capacity(segments.len());
-        for (segment, &index) in segments.iter().zip(&loaded.indexes) {
-            let deleted = &snapshot.segments[index as usize].deleted;
+    ) -> Result<SelectedTargets> {
+        let shared = self.get_shared_targets(loaded).await?;
+        let Some(text) = &operation.filter else { return Ok(shared.all.clone()) };
+        let filter = &self.filter_parser.parse_filter(text, &loaded.snapshot.schema).await?;
+        if let Some(selected) = shared.find_selection(filter) {
+            return Ok(selected);
+        }
+        let is_recurring = self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT);
+        let code_matches = match &filter.keyed {
+            Some(keyed) if self.should_use_codes(filter, is_recurring) => {
+                self.create_code_matches(loaded, &shared, filter, keyed).await?
+            }
+            _ => vec![CodeMatch::Unknown; loaded.segments.len()],
+        };
+        let segment_count = code_matches.len();
+        let (mut targets, mut offsets) =
+            (Vec::with_capacity(segment_count), Vec::with_capacity(segment_count));
+        for ((offset, target), code_match) in (0..).zip(&*shared.all.targets).zip(code_matches) {
+            let code_filter = match code_match {
+                CodeMatch::NoRows => continue,
+                CodeMatch::Unknown => None,
+                CodeMatch::Rows(code_filter) => Some(code_filter),
+            };
+            targets.push(ScanTarget { code_filter, ..target.clone() });
+            offsets.push(offset);
+        }
+        let max_backlog = self.config.get_max_backlog(operation.priority);
+        for (is_coded, predicate, is_cached) in
+            [(true, filter.residual.as_ref(), true), (false, Some(&filter.predicate), is_recurring)]
+        {
+            let Some(predicate) = predicate else { continue };
+            let (masked_targets, masked_offsets): (Vec<_>, Vec<_>) = (targets.iter_mut())
+                .zip(offsets.iter().map(|&offset| offset as usize))
+                .filter(|(target, _)| target.code_filter.is_some() == is_coded)
+                .unzip();
+            if masked_targets.is_empty() {
+                continue;
+            }
+            let request =
+                MaskRequest { filter, predicate, is_cached, is_scanned: true, max_backlog };
+            let masks = self.filter_masks.get_masks(loaded, &masked_offsets, request).await?;
+            for (target, mask) in masked_targets.into_iter().zip(masks) {
+                target.filter = Some(mask);
+            }
+        }
+        let selected = SelectedTargets { targets: targets.into(), offsets: offsets.into() };
+        if is_recurring {
+            shared.insert_selection(filter, selected.clone());
+        }
+        Ok(selected)
+    }
+
+    /// Filter codes follow only one row order at a time, so the result has the present indexes.
+    pub async fn get_shared_targets(&self, loaded: &PartSegments) -> Result<Arc<SharedTargets>> {
+        let replaced_index_count = (loaded.segments.first())
+            .map_or(0, |segment| segment.usage.replaced_index_count.load(Ordering::Acquire));
+        if let Some(shared) = &*loaded.shared_targets.lock()
+            && shared.replaced_index_count == replaced_index_count
+        {
+            return Ok(shared.clone());
+        }
+        let mut targets = Vec::with_capacity(loaded.segments.len());
+        for (segment, &index) in loaded.segments.iter().zip(&loaded.indexes) {
+            let deleted = &loaded.snapshot.segments[index as usize].deleted;
             let live = self.live_masks.get_mask(segment, deleted).await?;
             targets.push(ScanTarget { live, ..ScanTarget::new(segment.get_index()) });
         }
-        let Some(text) = &operation.filter else { return Ok(targets.into()) };
-        let filter = &self.filter_parser.parse_filter(text, &snapshot.schema).await?;
-        let is_recurring = self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT);
-        if let Some(keyed) = &filter.keyed
-            && self.should_use_codes(filter, is_recurring)
-        {
-            self.add_code_filters(loaded, filter, keyed, &mut targets).await?;
-        }
-        let (coded, uncoded): (Vec<_>, Vec<_>) =
-            (0..targets.len()).partition(|&offset| targets[offset].code_filter.is_some());
-        let max_backlog = self.config.get_max_backlog(operation.priority);
-        for (offsets, predicate, is_cached) in [
-            (coded, filter.residual.as_ref(), true),
-            (uncoded, Some(&filter.predicate), is_recurring),
-        ] {
-            let Some(predicate) = predicate.filter(|_| !offsets.is_empty()) else { continue };
-            let request =
-                MaskRequest { filter, predicate, is_cached, is_scanned: true, max_backlog };
-            let masks = self.filter_masks.get_masks(loaded, &offsets, request).await?;
-            for (offset, mask) in offsets.into_iter().zip(masks) {
-                targets[offset].filter = Some(mask);
-            }
-        }
-        Ok(targets.into())
+        let shared = Arc::new(SharedTargets::new(replaced_index_count, targets));
+        // It is freed after the lock is released.
+        let _previous = loaded.shared_targets.lock().replace(shared.clone());
+        Ok(shared)
     }
 
     /// A residual is evaluated on all rows only if it recurs in different filters. Otherwise the general

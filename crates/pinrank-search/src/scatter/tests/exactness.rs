@@ -27,6 +27,21 @@ async fn rankings_equal_brute_force() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ranges_that_exclude_whole_segments_equal_brute_force() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(1, None).await;
+    let mut table = TestTable::create_random(&cluster, &[500; 8]).await;
+    table.delete_rows(|id| id % 7 == 0).await;
+    // Concurrent requests with one filter share their targets.
+    let min_ids = [0, 499, 500, 2250, 3999, 4000].repeat(10);
+    let requests = Vec::from_iter(min_ids.iter().map(|min_id| RankRequest {
+        filter: Some(format!("id >= {min_id}")),
+        ..table.create_request(1, 30, 100)
+    }));
+    join_all(requests.into_iter().map(|request| table.verify_request(request))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn concurrent_requests_see_only_their_own_versions() {
     let mut cluster = TestCluster::start().await;
     let _nodes = cluster.add_nodes(4, None).await;

@@ -1,0 +1,88 @@
+//! What the rankings of one version and selection share. Without it, each would lock every segment and
+//! clone its contents, which moves about twenty cache lines between cores. See journal/search-scheduling.md.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use pinrank_index::{ColumnCodes, Hit, ScanTarget};
+
+use super::filter_codes::EncodedColumns;
+use super::filter_columns::FilterColumn;
+use crate::node::filter::parser::ParsedFilter;
+
+/// It lives only as long as its [`PartSegments`](super::part_segments::PartSegments), so it has no limit.
+pub(crate) struct SharedTargets {
+    /// The table's count of replaced indexes before `all` was created.
+    pub replaced_index_count: u64,
+    /// The live rows of every segment.
+    pub all: SelectedTargets,
+    codes: Mutex<Vec<Arc<PartCodes>>>,
+    /// By the address of the filter, which the value keeps allocated.
+    selections: Mutex<HashMap<usize, (Arc<ParsedFilter>, SelectedTargets)>>,
+}
+
+/// The matching rows of those segments of a part that may have any.
+#[derive(Clone)]
+pub(crate) struct SelectedTargets {
+    pub targets: Arc<[ScanTarget]>,
+    /// The offset in the part of each target's segment.
+    pub offsets: Arc<[u32]>,
+}
+
+/// Some columns of all segments, in the row orders of [`SharedTargets::all`].
+pub(crate) struct PartCodes {
+    pub columns: Vec<Arc<FilterColumn>>,
+    /// `None` for a segment in which one of the columns has no codes.
+    pub segments: Vec<Option<Arc<[Arc<ColumnCodes>]>>>,
+    /// It holds the leases of all segments, so one condition is valid for all of them.
+    _encoded: Vec<EncodedColumns>,
+}
+
+impl SharedTargets {
+    pub fn new(replaced_index_count: u64, targets: Vec<ScanTarget>) -> Self {
+        let offsets = (0..targets.len() as u32).collect();
+        let (codes, selections) = Default::default();
+        let all = SelectedTargets { targets: targets.into(), offsets };
+        Self { replaced_index_count, all, codes, selections }
+    }
+
+    pub fn find_codes(&self, columns: &[Arc<FilterColumn>]) -> Option<Arc<PartCodes>> {
+        let has_columns = |codes: &&Arc<PartCodes>| {
+            codes.columns.iter().map(Arc::as_ptr).eq(columns.iter().map(Arc::as_ptr))
+        };
+        self.codes.lock().iter().find(has_columns).cloned()
+    }
+
+    /// `encoded` has the codes of `columns` for each segment.
+    pub fn insert_codes(
+        &self,
+        columns: Vec<Arc<FilterColumn>>,
+        encoded: Vec<EncodedColumns>,
+    ) -> Arc<PartCodes> {
+        let list_codes = |columns: &EncodedColumns| {
+            columns.iter().map(|column| Some(column.as_ref()?.codes.clone())).collect()
+        };
+        let segments = encoded.iter().map(list_codes).collect();
+        let codes = Arc::new(PartCodes { columns, segments, _encoded: encoded });
+        self.codes.lock().push(codes.clone());
+        codes
+    }
+
+    pub fn find_selection(&self, filter: &Arc<ParsedFilter>) -> Option<SelectedTargets> {
+        Some(self.selections.lock().get(&Arc::as_ptr(filter).addr())?.1.clone())
+    }
+
+    pub fn insert_selection(&self, filter: &Arc<ParsedFilter>, selected: SelectedTargets) {
+        self.selections.lock().insert(Arc::as_ptr(filter).addr(), (filter.clone(), selected));
+    }
+}
+
+impl SelectedTargets {
+    /// Replaces the target index of each hit by the offset of its segment in the part.
+    pub fn convert_hits(&self, hit_lists: &mut [Vec<Hit>]) {
+        for hit in hit_lists.iter_mut().flatten() {
+            hit.target_index = self.offsets[hit.target_index as usize];
+        }
+    }
+}
