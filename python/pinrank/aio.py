@@ -260,6 +260,8 @@ class AsyncTable(_AsyncReader[Table]):
     set_retention = _wrap_method(Table.set_retention)
     set_display = _wrap_method(Table.set_display)
     compact = _wrap_method(Table.compact)
+    list_lost_rows = _wrap_method(Table.list_lost_rows)
+    discard_lost_rows = _wrap_method(Table.discard_lost_rows)
     collect_garbage = _wrap_method(Table.collect_garbage)
 
     async def erase(

@@ -59,6 +59,15 @@ class TakedownList(TypedDict):
     takedowns: list[TakedownInfo]
 
 
+class LostRows(TypedDict):
+    """The lost rows of one segment. `ids` is empty if the segment itself is lost."""
+
+    segment: str
+    row_count: int
+    ids: list[int]
+    id_range: list[int]
+
+
 class Retention(TypedDict):
     """How many of the newest versions are retained, and for how long a superseded one is."""
 

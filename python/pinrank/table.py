@@ -24,6 +24,7 @@ from .records import (
     TableDisplay,
     TagInfo,
     TakedownInfo,
+    LostRows,
     TakedownList,
     VersionInfo,
 )
@@ -343,6 +344,21 @@ class Table(Reader):
         With `purge`, rewrite every file that holds a deleted row.
         """
         return int(self._call_action("compact", purge=purge)["version"])
+
+    def list_lost_rows(self) -> list[LostRows]:
+        """List the rows that have lost a value or a blob with the disks declared destroyed."""
+        segments: list[LostRows] = []
+        page_token = None
+        while True:
+            page = self._call_action("list_lost_rows", page_token=page_token)
+            for rows in page["segments"]:
+                segments.append(rows | {key: [*map(int, rows[key])] for key in ("ids", "id_range")})
+            if (page_token := page.get("next_page_token")) is None:
+                return segments
+
+    def discard_lost_rows(self, *, max_row_count: int) -> int:
+        """Delete the lost rows and return their number, unless it exceeds `max_row_count`."""
+        return int(self._call_action("discard_lost_rows", max_row_count=max_row_count)["row_count"])
 
     def collect_garbage(self) -> GarbageReport:
         """Delete the files that no retained version needs."""

@@ -58,6 +58,7 @@ define_requests! {
     FindStoreProbe: "storage.find_store_probe" => bool;
     VerifyStoredRange: "storage.verify_stored_range" => ();
     ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
+    DescribeFiles: "storage.describe_files" => Vec<FileRef>;
     ListCachedFiles: "storage.list_cached_files" => Vec<FileId>;
     RemoveCachedFiles: "storage.remove_cached_files" => ();
     RemoveQueryData: "storage.remove_query_data" => bool;
@@ -104,6 +105,13 @@ pub(crate) struct VerifyFile(pub FileId);
 /// Applies tombstones.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DeleteFiles {
+    pub node_id: NodeId,
+    pub file_ids: Vec<FileId>,
+}
+
+/// Returns those of the files of which the worker has a copy, intact or not.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DescribeFiles {
     pub node_id: NodeId,
     pub file_ids: Vec<FileId>,
 }

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::LocalFile;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
+use crate::loss::convert_read_error;
 use crate::placement::{locate_holders, locate_nearest};
 use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
 use crate::worker::Worker;
@@ -191,9 +192,7 @@ async fn read_remote_extent(context: &Context, extent: &Arc<Extent>) -> Result<V
     // The map, the list of live nodes or a pooled connection may have been stale.
     context.placement.refresh_map().await?;
     let outcome = read_from_replicas(context, extent, locate_holders(context, extent.group)).await;
-    outcome.map_err(|error| {
-        error.with_context(format_args!("cannot read file {} from any replica", extent.file_id))
-    })
+    outcome.map_err(|error| convert_read_error(context, extent.file_id, extent.group, error))
 }
 
 async fn read_from_disk(worker: &Worker, extent: &Arc<Extent>) -> Result<Option<Vec<Bytes>>> {

@@ -29,7 +29,7 @@ use crate::{
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
 #[derive(Clone)]
 pub struct Storage {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     _tasks: Arc<JoinSet<()>>,
 }
 

@@ -12,6 +12,7 @@ mod keys;
 mod lease;
 mod lineage;
 mod log;
+mod lost_rows;
 mod metrics;
 mod patch;
 mod retention;

@@ -17,6 +17,7 @@ ADMIN_ACTIONS = [
     *["drop_table", "delete_tag", "set_retention", "restore_version", "compact", "collect_garbage"],
     *["erase", "describe_erasure", "list_erasures"],
     *["declare_node_destroyed", "declare_unknown_nodes_destroyed"],
+    *["list_lost_rows", "discard_lost_rows"],
     *["describe_upgrade", "finalize_upgrade"],
     *["drain_node", "create_token", "list_tokens", "revoke_token"],
 ]

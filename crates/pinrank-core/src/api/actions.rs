@@ -15,6 +15,7 @@ use super::import::{
     ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
 };
 use super::lineage::{DroppedTableList, Lineage, RelatedTableList};
+use super::lost_rows::{DiscardedRows, LostRowList};
 use super::results::*;
 use super::upgrade::UpgradeStatus;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
@@ -513,6 +514,23 @@ define_actions! {
         #[serde(default)]
         pub purge: bool,
     } -> Compacted;
+
+    /// Lists one page of the rows that have lost a value or a blob with destroyed disks.
+    "list_lost_rows", Admin, Expensive: ListLostRows {
+        /// The table's name.
+        pub table: String,
+        /// The `next_page_token` of the previous page.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub page_token: Option<String>,
+    } -> LostRowList;
+
+    /// Deletes the rows that `list_lost_rows` lists.
+    "discard_lost_rows", Admin, Expensive: DiscardLostRows {
+        /// The table's name.
+        pub table: String,
+        /// The call is refused if more rows are lost.
+        pub max_row_count: u64,
+    } -> DiscardedRows;
 
     /// Deletes the files that no retained version needs.
     "collect_garbage", Admin, Expensive: CollectGarbage {

@@ -92,6 +92,8 @@ impl Coordinator {
             RestoreVersion(action) => writer.restore_version(action).await,
             AddColumns(action) => writer.add_columns(action).await,
             Compact(action) in table => Ok(Compacted { version: writer.compact(table, action.purge).await? }),
+            ListLostRows(action) in table => writer.list_lost_rows(table, action.page_token).await,
+            DiscardLostRows(action) in table => writer.discard_lost_rows(table, action.max_row_count).await,
             Erase(action) in table => writer.start_erasure(action, table.table_id).await,
             DescribeErasure(action) => tables.describe_erasure(&action.table, &action.erasure_id).await,
             ListErasures(action) => Ok(ErasureList { erasures: tables.list_erasures(&action.table).await? }),

@@ -336,7 +336,7 @@ impl Disk {
         }
     }
 
-    fn get_file(&self, file_id: FileId) -> Option<FileRef> {
+    pub fn get_file(&self, file_id: FileId) -> Option<FileRef> {
         self.inventory.lock().entries.get(&file_id).map(|entry| entry.file)
     }
 

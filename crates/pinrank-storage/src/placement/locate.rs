@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::count_zone_peers;
 use crate::context::Context;
+use crate::tombstone::is_discarded;
 
 /// With a store, groups only spread reads and caches over the workers.
 const STORE_GROUP_COUNT: u32 = 1 << 16;
@@ -38,7 +39,8 @@ fn locate_replicas(context: &Context, group_id: GroupId) -> Vec<String> {
 pub(crate) fn locate_holders(context: &Context, group_id: GroupId) -> Vec<String> {
     let map = context.placement.get_map();
     let Some(group) = map.groups.get(&group_id) else { return Vec::new() };
-    group.iter_holders().map(|holder| context.get_holder_address(&map, holder)).collect()
+    let holders = group.iter_holders().filter(|&holder| !is_discarded(context, &map, holder));
+    holders.map(|holder| context.get_holder_address(&map, holder)).collect()
 }
 
 /// Any worker can serve a store's files. Rendezvous hashing keeps each cache's share stable. Each

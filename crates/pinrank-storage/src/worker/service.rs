@@ -12,8 +12,8 @@ use super::{LocalFile, Worker, repair};
 use crate::context::Context;
 use crate::disk::DiskUsage;
 use crate::protocol::{
-    ConfirmFiles, DeleteFiles, FindStoreProbe, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile,
-    ReconcileReport, ReleaseFiles, VerifyFile, WRITE_SERVICE,
+    ConfirmFiles, DeleteFiles, DescribeFiles, FindStoreProbe, GetUsage, MAX_READ_BYTES, ReadRange,
+    Reconcile, ReconcileReport, ReleaseFiles, VerifyFile, WRITE_SERVICE,
 };
 
 pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
@@ -26,6 +26,11 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
         let store =
             context.store.as_ref().ok_or_else(|| Error::unavailable("there is no store"))?;
         store.find_probe(nonce).await
+    });
+    context.add_route(router, |context, DescribeFiles { node_id, file_ids }| async move {
+        check_node_id(&context, node_id)?;
+        let disk = &get_worker(&context)?.disk;
+        Ok(file_ids.into_iter().filter_map(|file_id| disk.get_file(file_id)).collect())
     });
     context.add_route(router, |context, GetUsage| async move {
         if context.worker.is_none() {

@@ -14,6 +14,7 @@ use crate::TableSelector;
 use crate::compaction::PurgeStep;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
+use crate::lost_rows::RowDiscard;
 
 /// A write of at most this many IDs takes about a millisecond of CPU time.
 pub(super) const MAX_SMALL_WRITE_IDS: usize = 1024;
@@ -128,6 +129,8 @@ pub(crate) enum Mutation {
     /// Has later writes encrypt their inline values with a new key.
     ReplaceValueKey,
     Purge(PurgeStep),
+    /// Deletes rows that need a lost file. A node of release 0.2.0 cannot decode it.
+    DiscardLostRows(RowDiscard),
 }
 
 /// How a write is scheduled.
@@ -160,6 +163,7 @@ impl Mutation {
             | Self::CompactBlocklist
             | Self::ReplaceValueKey
             | Self::Purge(_) => "compact",
+            Self::DiscardLostRows(_) => "discard_lost_rows",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
         }

@@ -6,6 +6,7 @@ mod erase;
 mod export;
 mod import;
 mod input;
+mod lost_rows;
 mod output;
 mod read;
 mod snapshot;

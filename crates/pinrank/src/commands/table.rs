@@ -8,13 +8,14 @@ use clap::{ArgGroup, Args, Subcommand};
 use pinrank_client::WriteData;
 use pinrank_core::api::{
     AddColumns, CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable,
-    DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions, RestoreVersion,
-    SetRetention, WriteCommand,
+    DiscardLostRows, DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions,
+    RestoreVersion, SetRetention, WriteCommand,
 };
 use pinrank_core::{Metric, TableId};
 
 use super::connection::CommonOptions;
 use super::display::SetDisplayCommand;
+use super::lost_rows::list_lost_rows;
 use super::output::print_result;
 use super::parse_pair;
 use super::write::WriteConditions;
@@ -75,6 +76,15 @@ pub enum TableCommand {
         /// Confirm that the table's tags are lost too
         #[arg(long)]
         drop_tags: bool,
+    },
+    /// List the rows that have lost a value or a blob with the disks that are declared destroyed.
+    ListLost { table: String },
+    /// Delete the rows that list-lost prints, so that all others can be read and exported.
+    DiscardLost {
+        table: String,
+        /// The row_count that list-lost printed; the command is refused if more rows are lost
+        #[arg(long, value_name = "N")]
+        max_row_count: u64,
     },
     /// List the dropped tables whose takedowns are kept.
     ListDropped,
@@ -174,6 +184,10 @@ impl TableCommand {
                     "dropping table '{table}' cannot be undone; confirm with --yes"
                 );
                 options.run_action(DropTable { table, drop_tags }).await
+            }
+            Self::ListLost { table } => list_lost_rows(table, options).await,
+            Self::DiscardLost { table, max_row_count } => {
+                options.run_action(DiscardLostRows { table, max_row_count }).await
             }
             Self::ListDropped => options.run_action(ListDroppedTables {}).await,
             Self::DiscardTakedowns { table, table_id, is_confirmed } => {

@@ -27,15 +27,38 @@ pub(super) async fn create_plan_block(
         move || sign_handles(&context, rows, &blob_columns, lease)
     })
     .await?;
+    let storage = context.tables.storage();
+    if block.locations.keys().any(|&group| storage.is_group_destroyed(group)) {
+        Box::pin(probe_destroyed_packs(context, &block.rows, blob_columns)).await?;
+    }
     // A pack can be in a group that is newer than this node's placement map.
     if block.locations.values().any(Vec::is_empty) {
-        let storage = context.tables.storage();
         storage.refresh_placement().await?;
         for (group, addresses) in &mut block.locations {
             *addresses = storage.locate_group(*group);
         }
     }
     Ok(block)
+}
+
+/// Fails if a pack of `rows` is lost. An assembler would retry its workers until its own timeout.
+async fn probe_destroyed_packs(
+    context: &NodeContext,
+    rows: &RecordBatch,
+    blob_columns: &[usize],
+) -> Result<()> {
+    let (storage, mut packs) = (context.tables.storage(), HashSet::new());
+    for &index in blob_columns {
+        let values = rows.column(index).as_fixed_size_binary().iter().flatten();
+        let handles = values.map(|bytes| SignedHandle::from_bytes(bytes).handle);
+        let handles = handles.filter(|handle| handle.length > 0);
+        packs.extend(handles.map(|handle| (handle.pack, handle.group)));
+    }
+    packs.retain(|&(_, group)| storage.is_group_destroyed(group));
+    for (pack, group) in packs {
+        storage.probe_file(pack, group).await?;
+    }
+    Ok(())
 }
 
 /// Returns [`ReadHeader::zone_workers`]. A result of one block names only the workers that it uses.

@@ -332,6 +332,9 @@ impl Change {
                     .blocklist_edits
                     .extend(is_erasure.then_some(BlocklistEdit::MarkErasure { version }));
             }
+            Mutation::DiscardLostRows(discard) => {
+                acknowledgment.row_count = discard.edit_entry(snapshot, entry);
+            }
             Mutation::LiftTakedown { .. } => {
                 acknowledgment.row_count = barred_ids.len() as u64;
                 change_blocklist(&barred_ids, None);

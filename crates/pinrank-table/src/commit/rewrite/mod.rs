@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Int64Type;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::FutureExt;
 use pinrank_core::decoded_size::check_row_size;
 use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
@@ -23,8 +23,9 @@ use crate::commit::{
     LocalRowSource, RowAddress, RowSource, SliceReader, TableWriter, WriterContext,
 };
 use crate::compaction::{get_size_tier, move_blobs};
+use crate::lost_rows::{has_stranded_file, list_source_packs};
 use crate::patch::select_values;
-use crate::segment::{count_array_bytes, get_ids, read_pack_lists, run_cpu_task};
+use crate::segment::{count_array_bytes, get_ids, run_cpu_task};
 use crate::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, PatchValues, Segment, SegmentEntry, SegmentRef, Snapshot,
     write_segment,
@@ -184,9 +185,8 @@ async fn write_output(
             new_packs = move_blobs(storage, upload, schema, &mut batches, packs).await?
         }
     }
-    let usages = read_pack_lists(storage, source_segments).map(|(_, usages)| usages).try_concat();
-    let old_packs = usages.await?.into_iter().map(|usage| usage.pack);
-    let packs: Vec<FileRef> = old_packs.chain(new_packs.iter().copied()).collect();
+    let mut packs = list_source_packs(storage, source_segments, schema, &batches).boxed().await?;
+    packs.extend(&new_packs);
     let ids = Vec::from_iter(batches.iter().flat_map(|batch| get_ids(schema, batch)).copied());
     let ids = run_cpu_task(size_of_val(&ids[..]) as u64, || Ok(Arc::new(SegmentIds::new(ids))));
     let (segment, ids) = tokio::try_join!(write_segment(upload, schema, batches, &packs), ids)?;
@@ -219,6 +219,9 @@ async fn transform_rows(
     let (row_source, values): (&dyn RowSource, _) = match transform {
         Transform::Assign { columns, source } => {
             (&*context.row_source, Some(source.read_values(context, schema, columns).await?))
+        }
+        _ if rows.iter().any(|rows| has_stranded_file(context.tables.storage(), &rows.entry)) => {
+            (&*context.row_source, None)
         }
         // A compaction reads whole segments, which would take CPU time from searches.
         Transform::MoveBlobs { .. } => {

@@ -1,0 +1,209 @@
+//! Finds the rows of a snapshot that need a lost file.
+
+use std::collections::{HashMap, HashSet};
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pinrank_core::api::LostRows;
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result};
+use pinrank_storage::{FileState, Storage};
+use roaring::RoaringBitmap;
+
+use super::rescue::{get_pack_list_file, probe_search_nodes};
+use crate::segment::run_cpu_task;
+use crate::{
+    RowAddress, Segment, SegmentEntry, SegmentRef, Snapshot, WriterContext, decode_handles,
+    read_pack_list,
+};
+
+/// Each may hold one segment in memory.
+const CONCURRENT_SEGMENT_COUNT: usize = 4;
+const MAX_ROWS_PER_READ: usize = 16 << 10;
+
+/// A segment that names a lost file.
+pub(super) struct SegmentLoss {
+    pub segment: SegmentRef,
+    /// The live rows that no node can return whole. It may be empty.
+    pub positions: RoaringBitmap,
+    /// Their IDs, unless the segment itself is lost.
+    ids: Vec<i64>,
+    /// The lost files of its patches, if no search node has their values.
+    pub patch_files: Vec<FileId>,
+}
+
+impl SegmentLoss {
+    pub fn describe_rows(mut self) -> Option<LostRows> {
+        self.ids.sort_unstable();
+        let min_id = self.ids.first().unwrap_or(&self.segment.min_id);
+        let id_range = vec![*min_id, *self.ids.last().unwrap_or(&self.segment.max_id)];
+        let (segment, row_count) = (self.segment.file.id.to_string(), self.positions.len());
+        (row_count > 0).then_some(LostRows { segment, row_count, ids: self.ids, id_range })
+    }
+}
+
+pub(super) struct LossInspection<'a> {
+    context: &'a WriterContext,
+    snapshot: &'a Snapshot,
+    /// Ordered by ID.
+    entries: Vec<&'a SegmentEntry>,
+    damaged_groups: HashSet<GroupId>,
+    /// The lost files among those that `snapshot` names itself.
+    lost_files: HashSet<FileId>,
+    pub is_key_lost: bool,
+    pub is_index_lost: bool,
+}
+
+impl<'a> LossInspection<'a> {
+    /// It covers the segments after `last_segment_id`.
+    pub async fn start(
+        context: &'a WriterContext,
+        snapshot: &'a Snapshot,
+        last_segment_id: Option<FileId>,
+    ) -> Result<Self> {
+        let damaged_groups = context.tables.storage().list_damaged_groups().await?;
+        let mut entries = Vec::from_iter(snapshot.segments.iter().map(|entry| &**entry));
+        entries.retain(|entry| {
+            !damaged_groups.is_empty() && Some(entry.segment.file.id) > last_segment_id
+        });
+        entries.sort_by_key(|entry| entry.segment.file.id);
+        let files =
+            entries.iter().flat_map(|entry| list_own_files(entry)).chain(snapshot.value_key);
+        let files = files.chain(snapshot.dropped_blobs.list_files());
+        let files = files.map(|file| (file.id, file.group)).collect();
+        let lost_files = find_lost_files(context.tables.storage(), &damaged_groups, files).await?;
+        let is_key_lost = snapshot.value_key.is_some_and(|file| lost_files.contains(&file.id));
+        let is_index_lost =
+            snapshot.dropped_blobs.list_files().any(|file| lost_files.contains(&file.id));
+        Ok(Self {
+            context,
+            snapshot,
+            entries,
+            damaged_groups,
+            lost_files,
+            is_key_lost,
+            is_index_lost,
+        })
+    }
+
+    /// Yields the segments that name a lost file, ordered by ID.
+    pub fn inspect_segments(&self) -> BoxStream<'_, Result<SegmentLoss>> {
+        let inspections =
+            Vec::from_iter(self.entries.iter().map(|entry| self.inspect_segment(entry)));
+        let losses = stream::iter(inspections).buffered(CONCURRENT_SEGMENT_COUNT);
+        losses.try_filter_map(|loss| std::future::ready(Ok(loss))).boxed()
+    }
+
+    async fn inspect_segment(&self, entry: &SegmentEntry) -> Result<Option<SegmentLoss>> {
+        let (storage, segment) = (self.context.tables.storage(), entry.segment);
+        let is_lost = |file: &FileRef| self.lost_files.contains(&file.id);
+        if !list_own_files(entry).any(|file| is_lost(&file)) {
+            let usages = read_pack_list(storage, &segment).await?;
+            let packs = usages.iter().map(|usage| (usage.pack.id, usage.pack.group)).collect();
+            if find_lost_files(storage, &self.damaged_groups, packs).await?.is_empty() {
+                return Ok(None);
+            }
+        }
+        let mut patch_files = Vec::from_iter(entry.patches.list_files().filter(is_lost));
+        let (is_segment_lost, live_positions) =
+            (is_lost(&segment.file), entry.list_live_positions());
+        if is_segment_lost || !patch_files.is_empty() {
+            match probe_search_nodes(self.context, self.snapshot, entry).await {
+                Ok(()) => patch_files.clear(),
+                Err(error) if error.code != ErrorCode::DataCorrupted => return Err(error),
+                Err(_) if is_segment_lost => {
+                    let (positions, ids, patch_files) = (live_positions, Vec::new(), Vec::new());
+                    return Ok(Some(SegmentLoss { segment, positions, ids, patch_files }));
+                }
+                Err(_) => {}
+            }
+        }
+        let mut positions = RoaringBitmap::new();
+        for patch in entry.patches.iter() {
+            if patch.values.get_required_file().is_some_and(|file| patch_files.contains(&file)) {
+                positions |= &patch.positions & &live_positions;
+            }
+        }
+        let batches = self.read_handles(segment, &live_positions, is_segment_lost).await?;
+        let blob_columns = || batches.iter().flat_map(|batch| &batch.columns()[1..]);
+        let handles = blob_columns().flat_map(|column| decode_handles(column)).flatten();
+        let handles = handles.filter(|handle| handle.get_stored_part().length > 0);
+        let packs = handles.map(|handle| (handle.pack, handle.group)).collect();
+        let lost_packs = find_lost_files(storage, &self.damaged_groups, packs).await?;
+        let (mut ids, mut live_positions) = (Vec::new(), live_positions.iter());
+        for batch in &batches {
+            let mut has_lost_blob = vec![false; batch.num_rows()];
+            for column in &batch.columns()[1..] {
+                for (is_lost, handle) in has_lost_blob.iter_mut().zip(decode_handles(column)) {
+                    *is_lost |= handle.is_some_and(|handle| lost_packs.contains(&handle.pack));
+                }
+            }
+            let rows =
+                batch.column(0).as_primitive::<Int64Type>().values().iter().zip(has_lost_blob);
+            for ((&id, has_lost_blob), position) in rows.zip(&mut live_positions) {
+                if has_lost_blob || positions.contains(position) {
+                    positions.insert(position);
+                    ids.push(id);
+                }
+            }
+        }
+        let patch_files = patch_files.iter().map(|file| file.id).collect();
+        Ok(Some(SegmentLoss { segment, positions, ids, patch_files }))
+    }
+
+    /// Returns the ID and the blob columns, which no patch changes, of the rows at `positions`.
+    async fn read_handles(
+        &self,
+        segment: SegmentRef,
+        positions: &RoaringBitmap,
+        is_segment_lost: bool,
+    ) -> Result<Vec<RecordBatch>> {
+        let schema = self.snapshot.schema.clone();
+        let columns = [&[schema.id_column()], schema.blob_columns()].concat();
+        if !is_segment_lost {
+            let loaded = Segment::load(self.context.tables.storage(), &segment).await?;
+            let positions = Vec::from_iter(positions);
+            let take_rows = move || Ok(vec![loaded.take_rows(&schema, &positions, &columns)?]);
+            return run_cpu_task(segment.memory_bytes, take_rows).await;
+        }
+        let addresses = Vec::from_iter(RowAddress::list_rows(segment.file.id, positions));
+        let mut batches = Vec::new();
+        for chunk in addresses.chunks(MAX_ROWS_PER_READ) {
+            batches.push(self.context.row_source.take_rows(self.snapshot, chunk, &columns).await?);
+        }
+        Ok(batches)
+    }
+}
+
+/// Iterates over the files of `entry`, without its packs.
+pub(super) fn list_own_files(entry: &SegmentEntry) -> impl Iterator<Item = FileRef> {
+    let files = [entry.segment.file].into_iter().chain(get_pack_list_file(&entry.segment));
+    files.chain(entry.patches.list_files())
+}
+
+/// Returns the lost ones of `files`. Fails if one that was on a destroyed disk may be on an offline one.
+async fn find_lost_files(
+    storage: &Storage,
+    damaged_groups: &HashSet<GroupId>,
+    mut files: HashMap<FileId, GroupId>,
+) -> Result<HashSet<FileId>> {
+    files.retain(|_, group_id| damaged_groups.contains(group_id));
+    let mut lost_files = HashSet::new();
+    if files.is_empty() {
+        return Ok(lost_files);
+    }
+    for (file_id, state) in storage.find_files(&files).await? {
+        match state {
+            FileState::Stored(_) => {}
+            FileState::Lost => drop(lost_files.insert(file_id)),
+            FileState::Unreachable => {
+                return Err(Error::unavailable(format!(
+                    "only workers that do not answer may have file {file_id}; start them, or \
+                     declare their disks destroyed"
+                )));
+            }
+        }
+    }
+    Ok(lost_files)
+}

@@ -1,0 +1,140 @@
+//! Rewrites segments from the search nodes' copies, once their own files have no replica left.
+//!
+//! Those copies last only until a search node restarts, so this does not wait for the declaration
+//! that the disks are destroyed. If they return, the rewrite was only an unneeded compaction.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
+use pinrank_storage::{FileState, Storage};
+use tokio::time::sleep;
+
+use super::inspection::list_own_files;
+use crate::commit::Mutation;
+use crate::segment::read_pack_lists;
+use crate::{
+    RowAddress, SegmentEntry, SegmentRef, Snapshot, TableSelector, TableWriter, WriterContext,
+    decode_handles,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A segment that no search node has fails in each attempt, until its rows are discarded.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const CONCURRENT_REWRITE_COUNT: usize = 8;
+
+/// Returns whether the workers cannot serve the segment's rows, patches or list of packs.
+pub(crate) fn has_stranded_file(storage: &Storage, entry: &SegmentEntry) -> bool {
+    list_own_files(entry).any(|file| storage.is_group_stranded(file.group))
+}
+
+/// Returns the file that lists the packs of `segment`, if it has any.
+pub(super) fn get_pack_list_file(segment: &SegmentRef) -> Option<FileRef> {
+    (segment.blob_bytes > 0).then(|| segment.pack_list.unwrap_or(segment.file))
+}
+
+/// Succeeds if a search node has the rows of `entry`, with their patches.
+pub(super) async fn probe_search_nodes(
+    context: &WriterContext,
+    snapshot: &Snapshot,
+    entry: &SegmentEntry,
+) -> Result<()> {
+    let position = entry.list_live_positions().min().unwrap_or(0);
+    let address = RowAddress { segment: entry.segment.file.id, position };
+    let columns = Vec::from_iter(0..snapshot.schema.stored_schema().fields().len());
+    context.row_source.take_rows(snapshot, &[address], &columns).await.map(drop)
+}
+
+/// Returns the packs that `batches`, which are rows of `segments`, may reference. The workers
+/// describe those of a segment whose pack list is stranded.
+pub(crate) async fn list_source_packs(
+    storage: &Storage,
+    mut segments: Vec<SegmentRef>,
+    schema: &TableSchema,
+    batches: &[RecordBatch],
+) -> Result<Vec<FileRef>> {
+    let segment_count = segments.len();
+    segments.retain(|segment| {
+        get_pack_list_file(segment).is_none_or(|file| !storage.is_group_stranded(file.group))
+    });
+    let has_all_lists = segments.len() == segment_count;
+    let usages = read_pack_lists(storage, segments).map(|(_, usages)| usages).try_concat().await?;
+    let mut packs = Vec::from_iter(usages.iter().map(|usage| usage.pack));
+    if has_all_lists {
+        return Ok(packs);
+    }
+    let mut unlisted_packs = HashMap::new();
+    for batch in batches {
+        for &column in schema.blob_columns() {
+            let handles = decode_handles(batch.column(column)).flatten();
+            let handles = handles.filter(|handle| handle.get_stored_part().length > 0);
+            unlisted_packs.extend(handles.map(|handle| (handle.pack, handle.group)));
+        }
+    }
+    for pack in &packs {
+        unlisted_packs.remove(&pack.id);
+    }
+    for (pack_id, state) in storage.find_files(&unlisted_packs).await? {
+        let FileState::Stored(pack) = state else {
+            return Err(Error::data_corrupted(format!(
+                "no online worker has pack {pack_id} or the list that describes it"
+            )));
+        };
+        packs.push(pack);
+    }
+    Ok(packs)
+}
+
+impl TableWriter {
+    /// Rescues the stranded segments of the tables that this node coordinates. Never returns.
+    pub(crate) async fn run_rescues(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if !self.may_coordinate_tables() || !self.context.tables.storage().has_stranded_groups()
+            {
+                continue;
+            }
+            let heads = self.context.tables.list_heads().await.unwrap_or_default();
+            for (name, head) in heads {
+                if self.is_table_coordinator(head.table_id)
+                    && let Err(error) = self.rescue_table(&name).await
+                {
+                    tracing::warn!(table = name, %error, "cannot rescue a segment without replicas");
+                }
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn rescue_table(&self, name: &str) -> Result<()> {
+        let (storage, head) =
+            (self.context.tables.storage(), self.context.tables.get_head(name).await?);
+        let entries = head.segments.iter().filter(|entry| has_stranded_file(storage, entry));
+        let segment_ids = entries.map(|entry| entry.segment.file.id).collect();
+        let table = TableSelector::with_id(name, head.id.table_id);
+        let outcome = self.rewrite_segments(table, segment_ids).await;
+        if head.value_key.is_some_and(|file| storage.is_group_stranded(file.group)) {
+            self.commit_mutation(table, Mutation::ReplaceValueKey).await?;
+        }
+        outcome
+    }
+
+    /// Rewrites each segment that is still in the table, and returns the first error after all attempts.
+    pub(super) async fn rewrite_segments(
+        &self,
+        table: TableSelector<'_>,
+        segment_ids: BTreeSet<FileId>,
+    ) -> Result<()> {
+        let mut rewrites = Vec::new();
+        for segment_id in segment_ids {
+            let (segments, packs) = (Some([segment_id].into()), BTreeSet::new());
+            let mutation = Mutation::Compact { segments, packs, is_purge: false };
+            rewrites.push(Box::pin(self.commit_mutation(table, mutation)));
+        }
+        let outcomes: Vec<_> =
+            stream::iter(rewrites).buffer_unordered(CONCURRENT_REWRITE_COUNT).collect().await;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+}
