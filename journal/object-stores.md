@@ -7,8 +7,13 @@ for S3. Only the cache's downloads were timed.
 
 Given no keys, `object_store` falls back to web identity, a container endpoint and finally the
 instance metadata address, even with a custom endpoint. A mistyped variable would make a node
-contact an address that nobody configured. So a node refuses to start without static keys, unless
-`allow_instance_credentials` is set. No test sets it, so that path is untested.
+contact an address that nobody configured. So a node at first refused to start without static keys, unless
+`allow_instance_credentials` was set. No test sets it, so that path is untested.
+
+That also refused a container whose platform had set role variables, and `import` has no such option at all. Those variables are as explicit
+as keys, so each complete set now counts. Only complete sets do, in the library's own conditions: `AWS_ROLE_ARN` alone, or a container URI
+without its token file, would fall through to the metadata address. The web identity needs HTTPS and the ECS role a fixed address, so only the
+full URI is tested, against a mock on loopback.
 
 ## Directory writes bypass the library
 

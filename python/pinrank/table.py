@@ -19,12 +19,12 @@ from .records import (
     ErasureStatus,
     GarbageReport,
     LeaseInfo,
+    LostRows,
     Retention,
     TableDescription,
     TableDisplay,
     TagInfo,
     TakedownInfo,
-    LostRows,
     TakedownList,
     VersionInfo,
 )

@@ -95,6 +95,8 @@ pub struct LocalDirectory {
     pub path: PathBuf,
     /// The storage's reserve on the same file system. The files leave twice as much free.
     pub reserved_bytes: u64,
+    /// Encrypts the files.
+    pub cache_key: Option<pinrank_storage::CacheKey>,
 }
 
 /// How much extra work and how many messages a coordinator may cause.

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use pinrank_core::{Error, Result};
 
+use crate::{CacheKey, StoreGate, ephemeral};
+
 /// Where the durable copy of each file is kept: the parsed value of `--store`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreLocation {
@@ -83,17 +85,24 @@ pub struct StorageConfig {
     pub rebalance_threshold_bytes: u64,
     /// The rate at which this worker copies files that it lacks.
     pub repair_bytes_per_second: u64,
-    /// The rate at which this worker verifies its replicas. 0 disables scrubbing.
+    /// The least rate at which this worker verifies its replicas. 0 disables scrubbing.
     pub scrub_bytes_per_second: u64,
+    /// The worker raises that rate as far as needed to verify every replica in this time.
+    pub scrub_period: Option<Duration>,
     /// The period of the controller's checks. Its other periods are multiples of this one.
     pub maintenance_interval: Duration,
     /// S3 settings, named like the `AWS_*` environment variables that are their default.
     pub s3_variables: Vec<(String, String)>,
-    /// Lets the S3 client obtain credentials from the machine's role (web identity, container
-    /// endpoint or instance metadata) instead of static keys. Off because it contacts addresses
-    /// that the operator did not name. Turn it on where nodes have an IAM role. See
-    /// journal/object-stores.md.
+    /// Lets the S3 client ask the instance metadata service, if no variable gives it keys or a role.
+    /// Off because that contacts an address which the operator did not name. Turn it on where
+    /// machines have an IAM role. See journal/object-stores.md.
     pub allow_instance_credentials: bool,
+    /// Encrypts all caches on the disk: `--ephemeral-disk`. Off because a restart then begins with
+    /// empty caches, and cached blobs are sent without `sendfile`. Turn it on where disks do not
+    /// outlive their processes. See journal/ephemeral-disks.md.
+    pub cache_key: Option<CacheKey>,
+    /// Closed while the node has not been able to verify its bucket.
+    pub store_gate: StoreGate,
 }
 
 impl StorageConfig {
@@ -115,9 +124,20 @@ impl StorageConfig {
             rebalance_threshold_bytes: 128 << 20,
             repair_bytes_per_second: 48 << 20,
             scrub_bytes_per_second: 2 << 20,
+            scrub_period: Some(Duration::from_hours(14 * 24)),
             maintenance_interval: Duration::from_secs(1),
             s3_variables,
             allow_instance_credentials: false,
+            cache_key: None,
+            store_gate: StoreGate::default(),
+        }
+    }
+
+    /// Returns the parent of the caches' directories. Encrypted files have their own.
+    pub fn get_cache_directory(&self) -> PathBuf {
+        match self.cache_key {
+            Some(_) => self.data_directory.join(ephemeral::DIRECTORY_NAME),
+            None => self.data_directory.clone(),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! with its [`UploadTicket`]. The durable copy is in a store (S3 or a directory) or, without one,
 //! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
 
+mod cache_key;
 mod caches;
 mod config;
 mod contents;
@@ -11,6 +12,7 @@ mod context;
 mod controller;
 mod declaration;
 mod disk;
+mod ephemeral;
 mod health;
 mod loss;
 mod metrics;
@@ -24,10 +26,12 @@ mod shared_runs;
 mod status;
 mod storage;
 mod store;
+mod store_check;
 mod tombstone;
 mod upload;
 mod worker;
 
+pub use cache_key::{CacheKey, FileCipher};
 pub use caches::{CacheKind, FileCache};
 pub use config::{StorageConfig, StoreLocation};
 pub use contents::{FileContents, FileContentsBuilder};
@@ -42,5 +46,7 @@ pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };
 pub use storage::{PreparedStorage, Storage};
+pub use store::StoreGate;
+pub use store_check::CheckedStore;
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

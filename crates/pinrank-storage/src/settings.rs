@@ -48,6 +48,13 @@ pub(crate) async fn apply_settings(
     let existing_entry = catalog.get(SETTINGS_KEY).await?;
     let store = Store::open(config).await?;
     let store_id = match &store {
+        // The ID is compared before the gate opens.
+        Some(_) if config.store_gate.is_closed() => {
+            let entry = existing_entry
+                .as_ref()
+                .ok_or_else(|| Error::unavailable("the store does not answer"))?;
+            Ok(entry.decode::<Settings>()?.store_id)
+        }
         Some(store) if existing_entry.is_none() => store.initialize_id(cluster_id).await,
         Some(store) => store.read_id(cluster_id).await,
         None => Ok(None),

@@ -18,12 +18,13 @@ use crate::disk::{OpenDirectory, convert_io_error};
 use crate::pending::{self, PendingDeletion};
 use crate::placement::Placement;
 use crate::references::References;
-use crate::store::{Store, StoreComparison};
+use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
-    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, OfflineNode,
-    StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller,
-    declaration, health, metrics, placement, read, references, settings, tombstone, upload, worker,
+    CacheKind, CheckedStore, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth,
+    OfflineNode, StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches,
+    controller, declaration, ephemeral, health, metrics, placement, read, references, tombstone,
+    upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -36,13 +37,7 @@ pub struct Storage {
 /// The store and the disk of a node whose settings are accepted. A node joins the cluster only after
 /// that, because the controller assumes that every member may hold files.
 pub struct PreparedStorage {
-    config: StorageConfig,
-    catalog: Catalog,
-    store: Option<Store>,
-    is_store_unverified: bool,
-    /// Whether this node is a coordinator whose store no running coordinator has confirmed.
-    is_first_coordinator: bool,
-    replica_count: usize,
+    store: CheckedStore,
     data_directory: OpenDirectory,
     worker: Option<Worker>,
     references: References,
@@ -60,28 +55,15 @@ impl PreparedStorage {
         rpc_client: &RpcClient,
     ) -> Result<Self> {
         metrics::register_metrics();
-        let (store, replica_count) =
-            settings::apply_settings(&config, cluster_id, &catalog).await?;
-        let is_store_unverified = match &store {
-            Some(store) => {
-                store.compare_with_peers(&catalog, rpc_client, node_id, |_| true).await?
-                    != StoreComparison::Shared
-            }
-            None => false,
-        };
-        if let Some(store) = store.as_ref().filter(|_| is_store_unverified) {
-            store.verify_generation(&catalog).await?;
-        }
-        let mut is_first_coordinator = roles.coordinator;
-        if let Some(store) = store.as_ref().filter(|_| roles.coordinator && !is_store_unverified) {
-            let comparison = store
-                .compare_with_peers(&catalog, rpc_client, node_id, |peer| peer.roles.coordinator);
-            is_first_coordinator = comparison.await != Ok(StoreComparison::Shared);
-        }
+        ephemeral::check_format_level(&config, &catalog).await?;
+        let store =
+            CheckedStore::open(config.clone(), cluster_id, node_id, roles, catalog, rpc_client)
+                .await?;
         let (data_directory, config) = run_blocking(move || {
             let path = &config.data_directory;
             std::fs::create_dir_all(path).map_err(|error| convert_io_error(path, error))?;
-            if !roles.fetch {
+            ephemeral::remove_encrypted_files(&config)?;
+            if !roles.fetch || config.cache_key.is_some() {
                 worker::check_former_worker(&config)?;
             }
             Ok((OpenDirectory::open(path)?, config))
@@ -89,34 +71,15 @@ impl PreparedStorage {
         .await?;
         let worker = if roles.fetch { Worker::open(&config).await? } else { None };
         let references = References::open(&config, roles.fetch).await?;
-        Ok(Self {
-            config,
-            catalog,
-            store,
-            is_store_unverified,
-            is_first_coordinator,
-            replica_count,
-            data_directory,
-            worker,
-            references,
-        })
+        Ok(Self { store, data_directory, worker, references })
     }
 
-    /// Refuses a moved, copied or restored store that lacks live files. `open_live_files` receives a storage
-    /// that serves only reads of the store.
+    /// See [`CheckedStore::verify_files`].
     pub async fn verify_store<L: LiveFiles>(
         &self,
         open_live_files: impl FnOnce(Storage) -> L,
     ) -> Result<()> {
-        let Self { store: Some(store), catalog, config, .. } = self else { return Ok(()) };
-        let live_files = open_live_files(Storage::from_store(catalog.clone(), store.clone()));
-        let unverified_files = self.is_store_unverified.then_some(&live_files as _);
-        store.activate_copy(catalog, &config.store, unverified_files).await?;
-        if self.is_first_coordinator {
-            store.verify_recent_files(catalog, &live_files).await?;
-            store.record_newer_files(catalog).await?;
-        }
-        Ok(())
+        self.store.verify_files(open_live_files).await
     }
 }
 
@@ -127,8 +90,9 @@ impl Storage {
         membership: Membership,
         rpc_client: RpcClient,
     ) -> Result<Self> {
-        let PreparedStorage { config, catalog, store, replica_count, worker, references, .. } =
-            prepared;
+        let PreparedStorage { worker, references, .. } = prepared;
+        let CheckedStore { config, catalog, store, replica_count, is_store_unverified, .. } =
+            prepared.store;
         let local_node = membership.local_node();
         // A watch of the members on every fetch worker would cost nodes x nodes events.
         let watches_members = local_node.roles.coordinator || local_node.roles.search;
@@ -159,7 +123,8 @@ impl Storage {
             tombstone_runs: Default::default(),
             health: Default::default(),
         });
-        context.health.is_store_unverified.store(prepared.is_store_unverified, Ordering::Relaxed);
+        context.health.is_store_unverified.store(is_store_unverified, Ordering::Relaxed);
+        ephemeral::record_process(&context, false).await?;
         if let Some(cache) = context.references.get_cache() {
             caches::register_cache(&context, cache, CacheKind::Disk).await?;
         }
@@ -182,7 +147,7 @@ impl Storage {
     }
 
     /// Returns a storage that is no member of the cluster, and has no disk and no background task.
-    fn from_store(catalog: Catalog, store: Store) -> Self {
+    pub(crate) fn from_store(catalog: Catalog, store: Store) -> Self {
         let node = NodeInfo {
             id: NodeId::generate(),
             address: String::new(),
@@ -222,6 +187,11 @@ impl Storage {
     /// rollback of the catalog, call it before the node serves or runs maintenance.
     pub async fn record_rollback(&self, history_id: u64) -> Result<()> {
         controller::record_rollback(&self.context, history_id).await
+    }
+
+    /// Lets deletions stop waiting for an ephemeral disk. The process must exit right after the call.
+    pub async fn record_stop(&self) -> Result<()> {
+        ephemeral::record_process(&self.context, true).await
     }
 
     /// Registers the handlers that every node must serve, whatever its roles.

@@ -9,7 +9,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{Error, Result, TokenId};
 use pinrank_index::Kernel;
 use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
-use pinrank_storage::StorageConfig;
+use pinrank_storage::{StorageConfig, StoreLocation};
 
 use pinrank_search::{LocalDirectory, SearchConfig};
 
@@ -69,6 +69,14 @@ impl NodeConfig {
         if self.roles.search {
             Kernel::from_environment()?;
         }
+        if self.storage.cache_key.is_some()
+            && self.roles.fetch
+            && self.storage.store == StoreLocation::None
+        {
+            return Err(Error::invalid_argument(
+                "--ephemeral-disk would lose this worker's replicas at each restart; with --store none, pass it only to nodes without the fetch role",
+            ));
+        }
         let exposed_address = [self.listen_address, self.http_address]
             .into_iter()
             .find(|address| !address.ip().is_loopback());
@@ -90,21 +98,17 @@ impl NodeConfig {
     }
 
     /// Returns `search` with its files in the data directory, or `None` without the search role. The
-    /// files of an earlier search role are then deleted, because no erasure would reach them.
+    /// plaintext files of an earlier process are deleted if no erasure would reach them.
     pub(super) fn prepare_search_role(&self) -> Result<Option<SearchConfig>> {
+        let StorageConfig { reserved_bytes, cache_key, .. } = self.storage.clone();
         let path = self.storage.data_directory.join("search");
-        if self.roles.search {
-            let directory = LocalDirectory { path, reserved_bytes: self.storage.reserved_bytes };
-            return Ok(Some(SearchConfig {
-                local_directory: Some(directory),
-                ..self.search.clone()
-            }));
-        }
-        if path.exists() {
+        if path.exists() && (!self.roles.search || cache_key.is_some()) {
             std::fs::remove_dir_all(&path)
                 .map_err(|error| Error::unavailable(format!("{}: {error}", path.display())))?;
         }
-        Ok(None)
+        let path = self.storage.get_cache_directory().join("search");
+        let local_directory = Some(LocalDirectory { path, reserved_bytes, cache_key });
+        Ok(self.roles.search.then(|| SearchConfig { local_directory, ..self.search.clone() }))
     }
 
     /// Creates a client for calls to other nodes.

@@ -1,6 +1,7 @@
 //! Starts and stops one node: connects its roles to the catalog, the storage and the network.
 
 mod config;
+mod deferred_store;
 mod join_checks;
 mod revocations;
 mod worker_sample;
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::{NodeConfig, TlsPaths};
 use crate::context::NodeContext;
@@ -41,6 +43,8 @@ const GRPC_ACCEPT_QUEUE_LENGTH: usize = 128;
 pub struct Node {
     context: Arc<NodeContext>,
     identity: NodeIdentity,
+    /// Fails if the store was down at the start, and is refused later.
+    store_check: AbortOnDropHandle<Result<()>>,
     shutdown: CancellationToken,
     /// The Flight and HTTP servers, which end after `shutdown` once their calls have ended.
     client_servers: JoinSet<()>,
@@ -60,6 +64,7 @@ impl Node {
             .transpose()?;
         let catalog = Catalog::connect(config.catalog.clone()).await?;
         catalog.check_compaction_permission().await?;
+        config.storage.detect_store_outage(&catalog).await?;
         let join_options = join_checks::create_join_options(config).await?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
@@ -73,6 +78,7 @@ impl Node {
             &config.create_rpc_client(identity.get_token_id())?,
         )
         .await?;
+        let search_config = config.prepare_search_role()?;
         let (listener, address) = bind_port(config, config.listen_address)?;
         let (http_listener, http_address) = bind_port(config, config.http_address)?;
         let info = NodeInfo {
@@ -90,7 +96,7 @@ impl Node {
             storage.record_rollback(history_id).await?;
         }
         identity.register_node(membership.local_node()).await?;
-        if let Some(store) = join_options.store.filter(|_| config.roles.coordinator) {
+        if let Some(store) = join_options.store.clone().filter(|_| config.roles.coordinator) {
             identity.attach_store(store).await;
         }
 
@@ -109,7 +115,7 @@ impl Node {
             worker_sample::add_worker_routes(&mut router);
         }
         let (mut search, mut local_router) = (None, Router::new());
-        if let Some(search_config) = config.prepare_search_role()? {
+        if let Some(search_config) = search_config {
             let node = SearchNode::start(
                 tables.clone(),
                 storage.clone(),
@@ -165,7 +171,15 @@ impl Node {
         let rpc_server =
             RpcServer { router, authenticator: authenticator.clone(), tls, grpc_connections };
         background_tasks.spawn(rpc_server.serve(listener));
+        let store_check =
+            AbortOnDropHandle::new(tokio::spawn(deferred_store::verify_deferred_store(
+                context.clone(),
+                config.storage.clone(),
+                identity.clone(),
+                join_options,
+            )));
         Ok(Self {
+            store_check,
             context,
             identity,
             shutdown,
@@ -185,6 +199,7 @@ impl Node {
     pub async fn run_until(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
         tokio::select! {
             error = self.identity.wait_for_catalog_mismatch() => return Err(error),
+            Ok(Err(error)) = self.store_check => return Err(error),
             () = stop_signal => {}
         }
         self.shutdown.cancel();
@@ -198,6 +213,10 @@ impl Node {
         let _ = timeout(LEAVE_TIMEOUT, self.context.tables.release_range_leases()).await;
         if !matches!(timeout(LEAVE_TIMEOUT, self.identity.write_checkpoint()).await, Ok(Ok(()))) {
             self.identity.persist_revision().await;
+        }
+        let stop_record = timeout(LEAVE_TIMEOUT, self.context.tables.storage().record_stop());
+        if !matches!(stop_record.await, Ok(Ok(()))) {
+            tracing::warn!("the catalog is unreachable; erasures will wait for this node's disk");
         }
         Ok(())
     }

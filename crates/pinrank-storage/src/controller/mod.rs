@@ -13,6 +13,7 @@ mod orphans;
 mod rollback;
 mod round;
 mod store_damage;
+mod store_sweep;
 mod summary;
 
 use std::cmp::Reverse;
@@ -236,6 +237,7 @@ pub(crate) async fn run_when_elected(context: &Context, live_files: Arc<dyn Live
             () = round::run_rounds(context, live_files.as_ref()) => {}
             () = fencing::fence_abandoned_uploads(context) => {}
             () = apply_old_tombstones(context) => {}
+            () = crate::ephemeral::declare_ended_processes(context) => {}
         }
         context.controller.last_round.send_modify(|(_, status)| *status = None);
         crate::metrics::UNDER_REPLICATED_FILES.set(0);

@@ -15,6 +15,7 @@ use super::foreign_files::{RepairSources, list_repair_sources};
 use super::inspection::Inspection;
 use super::live_index::LiveIndex;
 use super::orphans::{DeletionRequests, OrphanCollector};
+use super::store_sweep::{SweepRequests, SweepSender};
 use crate::context::Context;
 use crate::placement::{MoveInputs, PlacementMap, plan_moves};
 use crate::status::RoundReport;
@@ -39,11 +40,17 @@ struct Controller<'a> {
     repair_sources: RepairSources,
     previous_uploads: HashSet<UploadId>,
     orphan_collector: OrphanCollector,
+    sweeps: SweepSender,
     live_index: Arc<LiveIndex>,
 }
 
-/// Runs a round on request, on a change of membership, and periodically.
 pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
+    let (sweeps, run_sweeps) = SweepSender::new(context);
+    tokio::join!(repeat_rounds(context, live_files, sweeps), run_sweeps);
+}
+
+/// Runs a round on request, on a change of membership, and periodically.
+async fn repeat_rounds(context: &Context, live_files: &dyn LiveFiles, sweeps: SweepSender) {
     let (signals, interval) = (&context.controller, context.config.maintenance_interval);
     let mut controller = Controller {
         context,
@@ -51,7 +58,8 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         failure_times: HashMap::new(),
         repair_sources: RepairSources::new(),
         previous_uploads: HashSet::new(),
-        orphan_collector: OrphanCollector::new(),
+        orphan_collector: OrphanCollector::default(),
+        sweeps,
         live_index: Arc::default(),
     };
     let mut node_updates = context.nodes.clone();
@@ -88,7 +96,8 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
 impl Controller<'_> {
     async fn run_round(&mut self, live_files: &dyn LiveFiles) -> Result<RoundOutcome> {
         let context = self.context;
-        let mut requests = DeletionRequests::read(context).await?;
+        let (mut requests, sweep_requests) =
+            tokio::try_join!(DeletionRequests::read(context), SweepRequests::read(context))?;
         let store_damage = &context.controller.store_damage;
         let suspect_ranges = store_damage.take_ranges();
         let inspection =
@@ -140,10 +149,12 @@ impl Controller<'_> {
         self.orphan_collector
             .delete_orphans(context, &inspection, requests, has_advanced_map)
             .await?;
+        let is_swept = self.sweeps.offer_sweep(inspection.clone(), sweep_requests).await;
 
         let is_silent =
             |node: &NodeInfo| node.roles.fetch && !inspection.reports.contains_key(&node.id);
         let has_pending_work = status.moving_group_count > 0
+            || !is_swept
             || !inspection.is_complete()
             || inspection.foreign_files.keys().any(|worker| inspection.reports[worker].is_writable)
             || self.failure_times.keys().any(|&worker| !inspection.map.is_draining(worker))

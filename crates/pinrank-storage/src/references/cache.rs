@@ -19,7 +19,7 @@ use super::{CHECKSUM_BYTES, is_intact};
 use crate::disk::{
     OpenDirectory, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
 };
-use crate::{FileCache, StorageConfig, metrics};
+use crate::{CacheKey, FileCache, StorageConfig, metrics};
 
 const FILL_LOCK_COUNT: u64 = 4096;
 /// A file takes whole blocks of the disk.
@@ -73,6 +73,7 @@ impl Index {
 pub(super) struct ObjectCache {
     data_directory: OpenDirectory,
     directory: PathBuf,
+    cache_key: Option<CacheKey>,
     capacity_bytes: u64,
     reserved_bytes: u64,
     /// Has an entry for every file in `directory`, from before its creation.
@@ -96,6 +97,7 @@ impl ObjectCache {
         Ok(Some(Self {
             data_directory: OpenDirectory::open(&config.data_directory)?,
             directory,
+            cache_key: config.cache_key.clone(),
             capacity_bytes: config.cache_bytes,
             reserved_bytes: config.reserved_bytes,
             index: Mutex::default(),
@@ -135,7 +137,8 @@ impl ObjectCache {
 
     fn read_copy(&self, key: Key, handle: BlobHandle) -> Option<Bytes> {
         let checksum = self.index.lock().record_use(key)?;
-        let bytes = std::fs::read(self.get_path(key)).ok()?;
+        let mut bytes = std::fs::read(self.get_path(key)).ok()?;
+        self.apply_keystream(key, &mut bytes);
         (bytes.starts_with(&checksum) && is_intact(&bytes, handle)).then(|| bytes.into())
     }
 
@@ -166,7 +169,17 @@ impl ObjectCache {
         index.insert_entry(key, checksum, disk_bytes);
         let mut file = std::fs::File::create(self.get_path(key)).map_err(convert_error)?;
         drop(index);
-        io::Write::write_all(&mut file, bytes).map_err(convert_error)
+        let mut ciphertext = self.cache_key.as_ref().map(|_| bytes.to_vec());
+        ciphertext.iter_mut().for_each(|bytes| self.apply_keystream(key, bytes));
+        io::Write::write_all(&mut file, ciphertext.as_deref().unwrap_or(bytes))
+            .map_err(convert_error)
+    }
+
+    fn apply_keystream(&self, (pack, offset): Key, bytes: &mut [u8]) {
+        if let Some(cache_key) = &self.cache_key {
+            let name = [&pack.0[..], &offset.to_le_bytes()].concat();
+            cache_key.derive_cipher(&name).apply_keystream(0, bytes);
+        }
     }
 
     fn remove_copy(&self, index: &mut Index, key: Key) -> Result<()> {

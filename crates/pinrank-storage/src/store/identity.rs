@@ -84,6 +84,10 @@ impl StorageConfig {
 
 #[async_trait]
 impl EvidenceStore for Store {
+    fn is_deferred(&self) -> bool {
+        self.gate.is_closed()
+    }
+
     async fn read_evidence(&self) -> Result<Option<Evidence>> {
         let Some(bytes) = self.read_object(EVIDENCE_PATH).await? else { return Ok(None) };
         let evidence = Evidence::parse(&String::from_utf8_lossy(&bytes));

@@ -3,6 +3,7 @@
 mod damage;
 mod directory;
 mod fingerprint;
+mod gate;
 mod generation;
 mod identity;
 mod interruption;
@@ -31,6 +32,7 @@ use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::damage::StoredRange;
+pub use self::gate::StoreGate;
 pub(crate) use self::generation::read_start_coverage;
 use self::identity::IDENTITY_PATH;
 pub(crate) use self::interruption::{InterruptionFlag, ReplyHeaders};
@@ -63,6 +65,7 @@ pub(crate) struct Store {
     pub damage_reports: Arc<WorkQueue<StoredRange>>,
     /// The error of the last write, if that failed.
     write_error: Arc<Mutex<Option<Error>>>,
+    gate: StoreGate,
     file_written: Arc<Notify>,
     cancelled_write_permits: Arc<Semaphore>,
 }
@@ -81,10 +84,11 @@ impl Store {
                 })
             }
             StoreLocation::S3 { bucket, prefix } => {
-                let client = SignedClient::new(bucket, prefix, config)?;
+                let client = SignedClient::with_gate(bucket, prefix, config, &config.store_gate)?;
                 let prefix = find_key_prefix(&client.bucket, prefix).await?;
                 let objects = PrefixStore::new(client.bucket.clone(), prefix.clone());
                 Some(Self {
+                    gate: config.store_gate.clone(),
                     versions: Some(Arc::new(ObjectVersions::new(client, prefix))),
                     ..Self::new(objects)
                 })
@@ -103,6 +107,7 @@ impl Store {
             versions: None,
             damage_reports: Arc::new(WorkQueue::new()),
             write_error: Arc::default(),
+            gate: StoreGate::default(),
             file_written: Arc::default(),
             cancelled_write_permits: Arc::new(Semaphore::new(MAX_CANCELLED_WRITE_BYTES)),
         }

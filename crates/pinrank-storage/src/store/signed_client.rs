@@ -13,6 +13,7 @@ use pinrank_core::{Error, Result};
 use tokio::time::{Instant, sleep};
 
 use super::convert_error;
+use super::gate::{Gated, StoreGate};
 use super::s3::{MAX_BACKOFF, create_bucket_client, parse_settings};
 use crate::StorageConfig;
 
@@ -32,16 +33,25 @@ pub(crate) struct SignedClient {
 impl SignedClient {
     /// `prefix` is for error messages.
     pub fn new(bucket: &str, prefix: &str, config: &StorageConfig) -> Result<Self> {
+        Self::with_gate(bucket, prefix, config, &StoreGate::default())
+    }
+
+    pub(super) fn with_gate(
+        bucket: &str,
+        prefix: &str,
+        config: &StorageConfig,
+        gate: &StoreGate,
+    ) -> Result<Self> {
         let mut options = ClientOptions::new();
         for (key, value) in parse_settings(config) {
             if let AmazonS3ConfigKey::Client(key) = key {
                 options = options.with_config(key, value);
             }
         }
-        let http_client = ReqwestConnector::default().connect(&options);
+        let http_client = Gated(ReqwestConnector::default(), gate.clone()).connect(&options);
         let timeout = options.get_config_value(&ClientConfigKey::Timeout).unwrap_or_default();
         Ok(Self {
-            bucket: create_bucket_client(bucket, prefix, config)?,
+            bucket: create_bucket_client(bucket, prefix, config, gate)?,
             http_client: http_client.map_err(Error::invalid_argument)?,
             request_timeout: humantime::parse_duration(&timeout)
                 .map_err(Error::invalid_argument)?,

@@ -76,10 +76,16 @@ async fn cache_file(
     if reserve_space().await?.is_none() {
         return Ok(false);
     }
-    let bytes = store.read_range(id, 0, length as usize).await?;
+    let mut bytes = store.read_range(id, 0, length as usize).await?;
     let Some(_space) = reserve_space().await? else { return Ok(false) };
     let disk = worker.disk.clone();
+    let cipher = worker.cache_key.as_ref().map(|key| key.derive_cipher(&id.0));
     let (mut incoming_file, bytes) = run_blocking(move || {
+        if let Some(cipher) = cipher {
+            let mut ciphertext = Vec::from(bytes);
+            cipher.apply_keystream(0, &mut ciphertext);
+            bytes = ciphertext.into();
+        }
         let file = FileRef { id, group, length, checksum: compute_checksum(&bytes) };
         Ok((IncomingFile::create(&disk, file, WritePurpose::Cache)?, bytes))
     })

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pinrank_core::{Error, FileId, GroupId, Result};
 
 use super::Worker;
+use crate::FileCipher;
 use crate::context::Context;
 use crate::disk::{OpenFile, ReadThreads};
 use crate::store::Store;
@@ -21,7 +22,7 @@ pub struct LocalFile {
 
 #[derive(Clone)]
 enum Source {
-    File(Arc<OpenFile>, ReadThreads),
+    File(Arc<OpenFile>, ReadThreads, Option<Arc<FileCipher>>),
     Store(Store),
 }
 
@@ -40,7 +41,7 @@ impl LocalFile {
             Some(directory) => {
                 let file = directory.open_file(file_id).await;
                 let file = file.inspect_err(|_| store.report_damage(file_id, 0, Vec::new()))?;
-                Source::File(file, directory.read_threads.clone())
+                Source::File(file, directory.read_threads.clone(), None)
             }
             None => Source::Store(store.clone()),
         };
@@ -53,26 +54,32 @@ impl LocalFile {
             worker.schedule_verification(file_id);
             None
         });
-        Some(Self { file_id, source: Source::File(file?, worker.disk.read_threads.clone()) })
+        let cipher = worker.cache_key.as_ref().map(|key| Arc::new(key.derive_cipher(&file_id.0)));
+        Some(Self {
+            file_id,
+            source: Source::File(file?, worker.disk.read_threads.clone(), cipher),
+        })
     }
 
-    /// Returns the open file for `sendfile`, or `None` if the pack is only in the object store.
+    /// Returns the open file for `sendfile`, or `None` if the pack is encrypted or only in the store.
     pub fn as_file(&self) -> Option<&Arc<OpenFile>> {
         match &self.source {
-            Source::File(file, _) => Some(file),
-            Source::Store(_) => None,
+            Source::File(file, _, None) => Some(file),
+            _ => None,
         }
     }
 
     /// Reads exactly `length` bytes at `offset`, without verifying them.
     pub async fn read_range(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let (file, threads) = match &self.source {
-            Source::File(file, threads) => (file.clone(), threads),
+        let (file, threads, cipher) = match &self.source {
+            Source::File(file, threads, cipher) => (file.clone(), threads, cipher.clone()),
             Source::Store(store) => return store.read_range(self.file_id, offset, length).await,
         };
         let outcome = threads.run_blocking(move || {
             let mut bytes = vec![0; length];
-            Ok(file.read_exact_at(&mut bytes, offset).map(|()| bytes.into()))
+            let outcome = file.read_exact_at(&mut bytes, offset);
+            cipher.iter().for_each(|cipher| cipher.apply_keystream(offset, &mut bytes));
+            Ok(outcome.map(|()| bytes.into()))
         });
         outcome.await?.map_err(|error| {
             Error::data_corrupted(format!(

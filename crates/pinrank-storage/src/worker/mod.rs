@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::context::Context;
 use crate::disk::{Disk, ThreadLimit};
-use crate::{StorageConfig, StoreLocation, controller};
+use crate::{CacheKey, StorageConfig, StoreLocation, controller};
 
 /// These limits bound a worker's buffers at 64 MiB for writes and 64 MiB for reads.
 const MAX_CONCURRENT_STREAMS: usize = 64;
@@ -36,6 +36,8 @@ const MAX_QUEUE_LENGTH: usize = 256;
 
 pub(crate) struct Worker {
     pub disk: Arc<Disk>,
+    /// Encrypts the cached files. The checksums in their names are those of the ciphertext.
+    cache_key: Option<CacheKey>,
     stream_permits: Arc<Semaphore>,
     small_write_permits: Arc<Semaphore>,
     read_permits: Semaphore,
@@ -60,12 +62,13 @@ impl Worker {
             StoreLocation::Directory(_) => return Ok(None),
         };
         let (data_directory, reserved_bytes) =
-            (config.data_directory.clone(), config.reserved_bytes);
+            (config.get_cache_directory(), config.reserved_bytes);
         let disk =
             run_blocking(move || Disk::open(&data_directory, capacity_bytes, reserved_bytes))
                 .await?;
         Ok(Some(Self {
             disk: Arc::new(disk),
+            cache_key: config.cache_key.clone(),
             stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_STREAMS)),
             small_write_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SMALL_WRITES)),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
@@ -84,7 +87,8 @@ impl Worker {
     }
 }
 
-/// Makes sure that a node without the fetch role has no files, because no deletion would reach them.
+/// Makes sure that a node without the fetch role, or with an ephemeral disk, has no plaintext files,
+/// because no deletion would reach them.
 /// A cache is deleted. Replicas may be the only copies, so they make it fail. Blocks.
 pub(crate) fn check_former_worker(config: &StorageConfig) -> Result<()> {
     let directory = config.data_directory.join("files");

@@ -72,8 +72,10 @@ pub(super) fn confirm_files(
     files: Vec<FileRef>,
 ) -> Result<Vec<FileId>> {
     worker.disk.verify_directory()?;
-    let (stored_files, missing_files): (Vec<_>, Vec<_>) =
+    let (stored_files, mut missing_files): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| worker.disk.confirm_file(file));
+    // A write that is still running asks for the files of its discarded upload.
+    missing_files.retain(|file| !worker.disk.has_tombstone(file.id));
     if let Some(error) = check_disk(context, worker)?
         && !missing_files.is_empty()
     {

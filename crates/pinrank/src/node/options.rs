@@ -12,7 +12,7 @@ use pinrank_core::api::Retention;
 use pinrank_rpc::trace::DEFAULT_SLOW_REQUEST_MS;
 use pinrank_server::RoutingConfig;
 use pinrank_server::{SearchConfig, TlsPaths};
-use pinrank_storage::{StorageConfig, StoreLocation};
+use pinrank_storage::{CacheKey, StorageConfig, StoreLocation};
 
 use super::read_credential;
 
@@ -50,9 +50,16 @@ pub struct NodeOptions {
     /// The bytes per second that this worker copies for repair and rebalancing
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
-    /// The bytes per second that this worker reads to verify checksums
-    #[arg(long, value_name = "SIZE")]
+    /// The longest time in which this worker verifies the checksums of all its replicas [default: 14]
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u64).range(1..=3650))]
+    scrub_days: Option<u64>,
+    /// A fixed number of bytes per second for that verification, or 0 for none
+    #[arg(long, value_name = "SIZE", conflicts_with = "scrub_days")]
     scrub_rate: Option<ByteSize>,
+    /// Encrypt this node's caches with a key that is only in its memory, so that no erasure waits
+    /// for its disk once its process has ended
+    #[arg(long)]
+    ephemeral_disk: bool,
     /// Ask the cloud's instance metadata service for S3 credentials
     #[arg(long)]
     allow_instance_credentials: bool,
@@ -177,6 +184,9 @@ impl NodeOptions {
                 .unwrap_or(defaults.repair_bytes_per_second),
             scrub_bytes_per_second: get_bytes(self.scrub_rate)
                 .unwrap_or(defaults.scrub_bytes_per_second),
+            scrub_period: (self.scrub_days.map(|days| Duration::from_hours(24 * days)))
+                .or(defaults.scrub_period.filter(|_| self.scrub_rate.is_none())),
+            cache_key: self.ephemeral_disk.then(CacheKey::generate),
             allow_instance_credentials: self.allow_instance_credentials,
             ..defaults
         }

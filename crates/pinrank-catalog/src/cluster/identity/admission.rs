@@ -112,7 +112,12 @@ impl Admission<'_> {
             }
         }
         if let Some(store) = &self.options.store {
-            if let Some(rollback_id) = self.check_store(&**store).await? {
+            if store.is_deferred() {
+                // Only the store might disprove a catalog that no running node has verified.
+                if restore_id.is_some() || !self.has_serving_peer().await? {
+                    return Err(Error::unavailable("neither the store nor another node answers"));
+                }
+            } else if let Some(rollback_id) = self.check_store(&**store).await? {
                 return self.accept_unproven_rollback(rollback_id).await;
             }
             is_verified = true;
@@ -145,7 +150,7 @@ impl Admission<'_> {
     }
 
     /// Refuses a store that has another history. Returns the ID by which the operator has accepted it.
-    async fn check_store(&self, store: &dyn EvidenceStore) -> Result<Option<u64>> {
+    pub async fn check_store(&self, store: &dyn EvidenceStore) -> Result<Option<u64>> {
         let Self { verifier, options, .. } = self;
         let mut rollback_id = 0;
         // An acceptance between the reads of one pass does not affect the next.

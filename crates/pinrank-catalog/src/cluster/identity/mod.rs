@@ -50,6 +50,12 @@ pub trait PeerClient: Send + Sync {
 /// The evidence that a cluster's store keeps next to its files.
 #[async_trait]
 pub trait EvidenceStore: Send + Sync {
+    /// Returns whether the store is down, and the node will use it only after
+    /// [`NodeIdentity::verify_store`]. It is then admitted only beside a running node.
+    fn is_deferred(&self) -> bool {
+        false
+    }
+
     /// Returns `None` if the store has no intact evidence.
     async fn read_evidence(&self) -> Result<Option<Evidence>>;
 
@@ -118,6 +124,16 @@ impl NodeIdentity {
     pub fn get_evidence_source(&self) -> impl Fn() -> Evidence + Send + Sync + use<> {
         let witness = self.witness.clone();
         move || witness.get_evidence()
+    }
+
+    /// Refuses a [deferred](EvidenceStore::is_deferred) store that has another history.
+    pub async fn verify_store(&self, options: &JoinOptions) -> Result<()> {
+        let Some(store) = &options.store else { return Ok(()) };
+        // Only a start accepts a rollback.
+        let options = &JoinOptions { accepted_rollback_id: None, ..options.clone() };
+        let (verifier, node_id) = (&self.witness.verifier, self.node_id);
+        let admission = Admission { verifier, options, node_id, local_evidence: None };
+        admission.check_store(&**store).await.map(drop)
     }
 
     /// Copies the evidence of this and every later checkpoint to `store`, which the caller has

@@ -3,8 +3,6 @@
 //! It depends only on the segment's rows. A query can be the vector of a row that is erased later,
 //! and aggregates of queries reveal it. See journal/bugs/erased-vector-in-index-file.md.
 
-use std::os::unix::fs::FileExt;
-
 use arrow::buffer::ScalarBuffer;
 use pinrank_core::{Error, Result, TableSchema, compute_checksum, extend_checksum};
 use pinrank_index::{SegmentIndex, VectorSource};

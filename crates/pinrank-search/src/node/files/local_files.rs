@@ -7,7 +7,6 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,6 +18,7 @@ use pinrank_core::{Error, FileId, Result, TableSchema, compute_checksum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::cache_file::CacheFile;
 use crate::LocalDirectory;
 
 /// Change this with the layout of any file. A file of another version is rebuilt.
@@ -195,7 +195,7 @@ impl SegmentFiles {
     ) -> Result<()> {
         self.check_disk_space(expected_bytes)?;
         let path = self.get_path(kind, ".partial");
-        let file = self.change_directory(|| File::create_new(&path))?;
+        let file = self.change_directory(|| self.create_file(&path))?;
         let write = || {
             let mut writer = BufWriter::with_capacity(
                 WRITE_BUFFER_BYTES,
@@ -216,13 +216,19 @@ impl SegmentFiles {
     }
 
     /// Creates a file without a name for about `expected_bytes`. Closing it frees its space.
-    pub fn create_unnamed_file(&self, expected_bytes: usize) -> Result<File> {
+    pub fn create_unnamed_file(&self, expected_bytes: usize) -> Result<CacheFile> {
         self.check_disk_space(expected_bytes)?;
         let path = self.directory.path.join(format!("{}.unnamed", self.id));
         self.change_directory(|| {
             let file = File::create_new(&path)?;
-            fs::remove_file(&path).map(|()| file)
+            fs::remove_file(&path)?;
+            CacheFile::create(file, self.directory.cache_key.as_ref())
         })
+    }
+
+    fn create_file(&self, path: &Path) -> std::io::Result<CacheFile> {
+        let file = CacheFile::create(File::create_new(path)?, self.directory.cache_key.as_ref());
+        file.inspect_err(|_| drop(fs::remove_file(path)))
     }
 
     /// Fails with `OVERLOADED` unless `expected_bytes` fit.
@@ -244,7 +250,7 @@ impl SegmentFiles {
         &self,
         kind: FileKind,
         schema: &TableSchema,
-        read_body: impl FnOnce(File, u64, T) -> Result<R>,
+        read_body: impl FnOnce(CacheFile, u64, T) -> Result<R>,
     ) -> Option<R> {
         if !self.is_usable(kind) {
             return None;
@@ -255,6 +261,8 @@ impl SegmentFiles {
         }
         let file = file.ok()?;
         let read = || {
+            let file = CacheFile::open(file, self.directory.cache_key.as_ref())
+                .map_err(Error::data_corrupted)?;
             let (body_length, bytes) = read_trailer(&file).map_err(Error::data_corrupted)?;
             let (identity, rest): (&str, _) =
                 postcard::take_from_bytes(&bytes).map_err(Error::data_corrupted)?;
@@ -318,7 +326,7 @@ impl SegmentFiles {
 
 /// Checks the disk space before each write, because a file can be far larger than expected.
 struct SpaceCheckedFile<'a> {
-    file: File,
+    file: CacheFile,
     files: &'a SegmentFiles,
 }
 
@@ -334,10 +342,9 @@ impl Write for SpaceCheckedFile<'_> {
 }
 
 /// Returns the length of the body, and the verified trailer.
-fn read_trailer(file: &File) -> std::io::Result<(u64, Vec<u8>)> {
+fn read_trailer(file: &CacheFile) -> std::io::Result<(u64, Vec<u8>)> {
     let create_error = || std::io::Error::other("the trailer is damaged");
-    let footer_offset =
-        file.metadata()?.len().checked_sub(FOOTER_BYTES).ok_or_else(create_error)?;
+    let footer_offset = file.get_length()?.checked_sub(FOOTER_BYTES).ok_or_else(create_error)?;
     let mut footer = [[0; 4]; 2];
     file.read_exact_at(footer.as_flattened_mut(), footer_offset)?;
     let [length, checksum] = footer.map(u32::from_le_bytes);
@@ -349,10 +356,12 @@ fn read_trailer(file: &File) -> std::io::Result<(u64, Vec<u8>)> {
 
 /// Returns whether the identity in the file's trailer names [`FORMAT_VERSION`].
 fn has_current_format(path: &Path) -> bool {
-    File::open(path).and_then(|file| read_trailer(&file)).is_ok_and(|(_, trailer)| {
-        postcard::from_bytes::<&str>(&trailer)
-            .is_ok_and(|identity| identity.contains(&format!(", format {FORMAT_VERSION},")))
-    })
+    File::open(path).and_then(|file| read_trailer(&CacheFile::open(file, None)?)).is_ok_and(
+        |(_, trailer)| {
+            postcard::from_bytes::<&str>(&trailer)
+                .is_ok_and(|identity| identity.contains(&format!(", format {FORMAT_VERSION},")))
+        },
+    )
 }
 
 fn remove_path(path: &Path) -> Result<()> {
@@ -379,7 +388,8 @@ pub(crate) mod tests {
 
     pub fn open_files(directory: &TempDir) -> (LocalFiles, Arc<SegmentFiles>) {
         let path = directory.path().to_owned();
-        let local_files = LocalFiles::open(LocalDirectory { path, reserved_bytes: 0 }).unwrap();
+        let local_files =
+            LocalFiles::open(LocalDirectory { path, reserved_bytes: 0, cache_key: None }).unwrap();
         let files = local_files.get_files(ID);
         (local_files, files)
     }
@@ -504,8 +514,11 @@ pub(crate) mod tests {
         let directory = tempfile::TempDir::new().unwrap();
         let path = directory.path().join("link");
         std::os::unix::fs::symlink(directory.path(), &path).unwrap();
-        let local_files =
-            LocalFiles::open(LocalDirectory { path: path.clone(), reserved_bytes: 0 });
+        let local_files = LocalFiles::open(LocalDirectory {
+            path: path.clone(),
+            reserved_bytes: 0,
+            cache_key: None,
+        });
         let files = local_files.unwrap().get_files(FileId([1; 16]));
         let outcome = files.write_file(FileKind::Rows, &create_schema(Metric::Dot), 1, |writer| {
             // That file system reports no free space.

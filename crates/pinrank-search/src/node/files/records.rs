@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, compute_checksum};
 
+use super::cache_file::CacheFile;
 use super::local_files::{FileKind, SegmentFiles};
 use crate::metrics;
 
@@ -49,7 +49,7 @@ pub(crate) async fn run_record_reads<T: Send + 'static>(
 }
 
 pub(crate) struct RecordReader {
-    file: File,
+    file: CacheFile,
     files: Arc<SegmentFiles>,
     /// `None` for a file without a name.
     kind: Option<FileKind>,
@@ -58,9 +58,9 @@ pub(crate) struct RecordReader {
 
 impl RecordReader {
     /// Reads from `file`, which is one of `files`.
-    pub fn new(file: File, files: Arc<SegmentFiles>, kind: Option<FileKind>) -> Self {
+    pub fn new(file: CacheFile, files: Arc<SegmentFiles>, kind: Option<FileKind>) -> Self {
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let _ = rustix::fs::fadvise(file.as_file(), 0, None, rustix::fs::Advice::Random);
         Self { file, files, kind, is_damaged: false.into() }
     }
 
@@ -86,7 +86,10 @@ impl RecordReader {
         while let Some(run) = runs.next() {
             let range = locate_run(run);
             buffer.resize((range.end - range.start) as usize, 0);
-            if has_prefetched || !read_cached_bytes(&self.file, &mut buffer, range.start) {
+            let (file, offset) = (self.file.as_file(), self.file.locate_range(range.clone()).start);
+            if !has_prefetched && read_cached_bytes(file, &mut buffer, offset) {
+                self.file.decrypt_bytes(&mut buffer, range.start);
+            } else {
                 if HAS_MISSED_CACHE.get().is_some() {
                     HAS_MISSED_CACHE.set(Some(true));
                     return Err(Error::unavailable("a record is not in the page cache"));
@@ -94,7 +97,9 @@ impl RecordReader {
                 // From the first miss on, the disk serves all remaining reads in parallel.
                 if !std::mem::replace(&mut has_prefetched, true) {
                     metrics::UNCACHED_READS.inc();
-                    runs.clone().for_each(|run| prefetch_bytes(&self.file, locate_run(run)));
+                    runs.clone().for_each(|run| {
+                        prefetch_bytes(file, self.file.locate_range(locate_run(run)))
+                    });
                 }
                 let read = self.file.read_exact_at(&mut buffer, range.start);
                 read.map_err(|error| self.report_damage(error))?;
@@ -177,7 +182,7 @@ mod tests {
     async fn only_a_blocking_thread_reads_what_is_not_cached() {
         let directory = tempfile::TempDir::new().unwrap();
         let (_local_files, files) = open_files(&directory);
-        let reader = RecordReader::new(tempfile::tempfile().unwrap(), files, None);
+        let reader = RecordReader::new(files.create_unnamed_file(0).unwrap(), files, None);
         let get_thread_id = || std::thread::current().id();
         let inline_id = run_record_reads(false, move || Ok(get_thread_id())).await;
         assert_eq!(inline_id, Ok(get_thread_id()));

@@ -31,9 +31,9 @@ impl ValueFile {
     /// It blocks.
     pub fn write(files: &Arc<SegmentFiles>, values: &SegmentValues) -> Result<Self> {
         let SegmentValues { batch, index } = values;
-        let file = files.create_unnamed_file(batch.get_array_memory_size())?;
+        let mut file = files.create_unnamed_file(batch.get_array_memory_size())?;
         let converter = create_converter(batch)?;
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file);
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &mut file);
         let mut offsets = write_rows(&mut writer, files, &converter, batch.columns())?;
         offsets.shrink_to_fit();
         writer.flush().map_err(Error::unavailable)?;

@@ -607,8 +607,11 @@ mod tests {
             .each_ref()
             .map(|source| directory.path().join(format!("{}.rows", source.segment.file.id)));
         paths.iter().for_each(|path| std::fs::write(path, []).unwrap());
-        let local_directory =
-            Some(LocalDirectory { path: directory.path().to_owned(), reserved_bytes: 0 });
+        let local_directory = Some(LocalDirectory {
+            path: directory.path().to_owned(),
+            reserved_bytes: 0,
+            cache_key: None,
+        });
         let config = SearchConfig { local_directory, ..SearchConfig::default() };
         let loader = SegmentLoader::new(Storage::in_memory(Catalog::in_memory()), &config).unwrap();
         let cache = SegmentCache::new(loader, config.memory_budget_bytes);

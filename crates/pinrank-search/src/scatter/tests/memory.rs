@@ -19,7 +19,8 @@ use crate::testing::table::{TestTable, list_live_rows};
 const ROW_COUNT: usize = 9000;
 
 async fn add_node(cluster: &mut TestCluster, directory: &Path, budget_bytes: usize) -> TestNode {
-    let local_directory = Some(LocalDirectory { path: directory.to_owned(), reserved_bytes: 0 });
+    let local_directory =
+        Some(LocalDirectory { path: directory.to_owned(), reserved_bytes: 0, cache_key: None });
     let config =
         SearchConfig { memory_budget_bytes: budget_bytes, local_directory, ..create_config() };
     cluster.add_node(None, config).await

@@ -1,0 +1,26 @@
+# Starting while the store is down
+
+## Problem
+
+With S3 stopped, no restarted node came back, although takedowns and most searches need no store. Each crash during an outage removed capacity. A start
+reads the store five times: for the catalog's history, the store's identity, a probe, its generation and the copy in use. The options were reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the checks if the node's disk has passed them before | A container's disk is empty. And a stopped cluster whose catalog and disks were restored together is disproved only by the store |
+| Check before the first write | Writes, deletions, generations, evidence and version sweeps each have their own path, and the next one would be forgotten |
+| **Fail every request in the HTTP client until the checks have passed** | Chosen. To the rest of the node the outage lasts a moment longer, which it already handles |
+
+The store's evidence is replaced by that of a running node, which has verified this catalog. Without one the node waits, as before. The deferred checks are the
+same functions as those of a start, on a second client without the gate.
+
+A store that is only slow must not keep the first node from starting, so the gate closes only if the cluster has members.
+
+## Background work on the store and the disks
+
+The controller listed the store inside a round: 12,000 requests for 12 million packs, during which no repair advanced and `status` was stale. The sweep now
+runs beside the rounds, with the inspection that started it. Listing first and judging in a later round would avoid holding that inspection, but needs a new
+argument for each record that a sweep removes. A round waits 2 s for its sweep, so that `gc` on a small store still ends its blockers in one call.
+
+A scrub at 2 MiB/s took 66 days for 12 TB, in a new random order after each restart. It now takes at most 14 days. Files have a fixed cyclic order and the clock
+selects the position, so a restart needs no stored cursor.

@@ -1,0 +1,176 @@
+"""The procedures of docs/containers.md."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+
+import pinrank
+from support.cluster import BINARY_PATH, Cluster, find_files, is_listening, wait_until
+from support.commands import Importer, create_rows
+from support.data import create_table, generate_photos
+from support.runbooks import Load, read_rows, run_runbook
+from support.s3 import ACCESS_KEY, S3, SECRET_KEY
+
+pytestmark = pytest.mark.skipif(
+    not shutil.which("minio") and "CI" not in os.environ, reason="minio is not on PATH"
+)
+
+ROWS = generate_photos(1000, blob_bytes=1000)
+ROLE_TOKEN = "token-of-the-container"
+
+
+@pytest.fixture
+def s3(tmp_path, monkeypatch):
+    with S3(tmp_path) as s3:
+        s3.call("PUT", "/archive")
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in s3.get_environment().items():
+            monkeypatch.setenv(name, value)
+        yield s3
+
+
+def start_node(cluster, index, *options):
+    """Unlike `Cluster.start_node`, it passes on the variables for S3."""
+    process = subprocess.Popen([*cluster.nodes[index]["command"], *options])
+    cluster.restarted_nodes.append(process)
+    cluster.nodes[index]["pid"] = process.pid
+    wait_until(lambda: is_listening(cluster.urls[index]))
+    return process
+
+
+def stop_node(cluster, index):
+    os.kill(cluster.nodes[index]["pid"], signal.SIGTERM)
+    wait_until(lambda: not is_listening(cluster.urls[index]))
+
+
+def test_ephemeral_disks_are_encrypted_and_block_erasures_only_while_paused(s3, tmp_path):
+    s3.call("PUT", "/archive/originals/0", original := b"bytes of a referenced object")
+    options = ["--store=s3://archive/store", "--reference-prefix=s3://archive/originals"]
+    options += ["--ephemeral-disk", "--search-memory=8MiB", "--retain-seconds=0"]
+    with Cluster(tmp_path / "cluster", *options) as cluster:
+        client, directories = cluster.connect_client(), [n["data_dir"] for n in cluster.nodes]
+        table = create_table(client, "photos", ROWS)
+        # These rows exceed the search memory, so they are in local files.
+        captions = pa.array([f"long caption {index:04}" * 500 for index in range(1000)])
+        wide_table = create_table(client, "wide", create_rows(range(1000), caption=captions))
+        references = create_rows([0], image=["s3://archive/originals/0"])
+        reference_table = client.create_table(
+            "references", references, vector_column="embedding", reference_columns=["image"]
+        )
+
+        def are_caches_filled():
+            assert read_rows(table)["image"].to_pylist() == ROWS["image"].to_pylist()
+            assert read_rows(wide_table)["caption"].to_pylist() == captions.to_pylist()
+            assert read_rows(reference_table)["image"].to_pylist() == [original]
+            patterns = ["ephemeral/files/*.v1", "ephemeral/search/*.rows", "reference-cache/*"]
+            return all(any(cluster.data_directory.glob(f"node-*/{name}")) for name in patterns)
+
+        wait_until(are_caches_filled)
+        assert are_caches_filled()
+        for value in [ROWS["image"][999].as_py(), b"long caption 0999", original]:
+            assert find_files(directories, value) == []
+
+        with Load(table, ROWS) as load:
+            for row_id, end_process in [(0, stop_node), (1, Cluster.kill_node)]:
+                end_process(cluster, 2)
+                shutil.rmtree(directories[2])
+                # Only a crashed process needs a successor at its address.
+                if end_process is Cluster.kill_node:
+                    start_node(cluster, 2)
+                run_runbook(cluster, "containers.md", "Replacing a node", ROW_ID=str(row_id))
+                if end_process is stop_node:
+                    start_node(cluster, 2)
+                load.wait_for_progress()
+        load.assert_table_complete()
+
+        table = pinrank.connect(cluster.urls[:2], cluster.token).open_table("photos")
+        with cluster.pause_nodes(2):
+            wait_until(lambda: client.get_status()["down_nodes"])
+            erasure_id = table.erase([2])["erasure_id"]
+            wait_until(lambda: "node" in "".join(table.describe_erasure(erasure_id)["blockers"]))
+        table.wait_for_erasure(erasure_id, timeout_seconds=120)
+
+
+def test_worker_with_replicas_refuses_an_ephemeral_disk(tmp_path):
+    command = [BINARY_PATH, "cluster", "up", "--port=0", "--nodes=1", f"--data-dir={tmp_path}"]
+    command += ["--store=none", "--ephemeral-disk"]
+    environment = os.environ | {"XDG_STATE_HOME": str(tmp_path / "state")}
+    process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
+    assert process.returncode == 1
+    assert "would lose this worker's replicas" in process.stderr
+
+
+def test_node_starts_while_the_store_is_down_and_verifies_it_later(s3, tmp_path):
+    s3.call("PUT", "/other")
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store") as cluster:
+        table = create_table(cluster.connect_client(), "photos", ROWS)
+        with Load(table, ROWS, uses_files=False) as load:
+            s3.throttle_end_time = float("inf")
+            stop_node(cluster, 2)
+            start_node(cluster, 2, "--roles=coordinator,fetch")
+            restarted_table = pinrank.connect(cluster.urls[2], cluster.token).open_table("photos")
+            restarted_table.take_down([999], reason="rights claim")
+            load.taken_down_ids.add(999)
+            load.wait_for_progress()
+
+            # This one has a wrong bucket, which it must not write to.
+            command = [
+                argument.replace("s3://archive/", "s3://other/")
+                for argument in cluster.nodes[2]["command"]
+                if not argument.startswith(("--data-dir", "--listen", "--http-listen"))
+            ]
+            command += [f"--data-dir={tmp_path / 'misconfigured'}", "--listen=127.0.0.1:0"]
+            process = subprocess.Popen([*command, "--roles=coordinator"], stderr=subprocess.PIPE)
+            cluster.restarted_nodes.append(process)
+            assert any(b"node started" in line for line in process.stderr)
+            node_id = json.loads(Path(tmp_path, "misconfigured/identity.json").read_text())
+            s3.throttle_end_time = time.monotonic()
+            assert b"is not the store that the cluster was created" in process.communicate()[1]
+            assert process.returncode == 1
+            assert b"<Key>" not in s3.call("GET", "/other")
+
+            client = cluster.connect_client()
+            wait_until(lambda: client.get_status()["down_nodes"])
+            client.remove_node(node_id["node_id"])
+            run_runbook(cluster, "containers.md", "Starting while the store is down")
+        load.batches.append(generate_photos(10, first_id=1000))
+        restarted_table.upsert(load.batches[-1])
+        load.assert_table_complete()
+
+
+class RoleHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        keys = {"AccessKeyId": ACCESS_KEY, "SecretAccessKey": SECRET_KEY, "Token": ""}
+        body = json.dumps(keys | {"Expiration": "2100-01-01T00:00:00Z"}).encode()
+        self.send_response_only(200 if self.headers["authorization"] == ROLE_TOKEN else 403)
+        self.send_header("content-length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_role_variables_give_nodes_and_import_their_credentials(s3, tmp_path, monkeypatch):
+    s3.call("PUT", "/archive/originals/0.jpg", b"photo")
+    with ThreadingHTTPServer(("127.0.0.1", 0), RoleHandler) as role:
+        threading.Thread(target=role.serve_forever, daemon=True).start()
+        (tmp_path / "token").write_text(ROLE_TOKEN)
+        url = f"http://127.0.0.1:{role.server_port}/role"
+        monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", url)
+        monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(tmp_path / "token"))
+        monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+        monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+        with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
+            importer = Importer(cluster, cluster.connect_client(), "photos", tmp_path)
+            importer.write_parquet("rows.parquet", create_rows([0], path=["0.jpg"]))
+            options = ["--blob-from=image=path", "--blob-root=s3://archive/originals"]
+            assert importer.import_rows(".", *options)["image"].to_pylist() == [b"photo"]
+        role.shutdown()

@@ -1,0 +1,164 @@
+"""The procedure of docs/lost-files.md, after the loss of every copy of some files."""
+
+import asyncio
+import json
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import pinrank
+import pinrank.aio
+from support.cluster import Cluster, find_files, wait_until
+from support.data import QUERIES, create_table, generate_photos, get_ids
+from support.runbooks import Load, get_node_ids, read_rows, run_runbook
+
+ROWS = generate_photos(3000, blob_bytes=200)
+
+
+class SplitCluster(Cluster):
+    """Node 0 has no files. The others are workers, and each file is on one of them."""
+
+    def __init__(self, directory):
+        options = ["--store=none", "--replicas=1", "--retain-versions=1", "--retain-seconds=0"]
+        super().__init__(directory / "cluster", *options, node_count=5)
+
+    def __enter__(self):
+        super().__enter__()
+        for index, node in enumerate(self.nodes):
+            self.kill_node(index)
+            node["command"] += [f"--roles={'fetch' if index else 'coordinator,search'}"]
+            node["command"] += ["--member-ttl-seconds=2"]
+            self.start_node(index)
+        self.client, self.node_ids = pinrank.connect(self.urls[0], self.token), get_node_ids(self)
+        return self
+
+    def get_environment(self):
+        return super().get_environment() | {"PINRANK_URL": self.urls[0]}
+
+    def connect_client(self, **options):
+        return pinrank.connect(self.urls[0], self.token, **options)
+
+    def write_to_worker(self, index, write):
+        """Call `write` while only the worker at `index` takes new files."""
+        others = [other for other in range(1, len(self.nodes)) if other != index]
+        for other in others:
+            self.kill_node(other)
+        try:
+            result = write()
+            # The search node must load the new files while their worker runs.
+            self.client.open_table("photos").search(QUERIES[0], k=1).to_arrow()
+            return result
+        finally:
+            for other in others:
+                self.start_node(other)
+
+    def destroy_worker(self, index, spares_packs=False):
+        self.kill_node(index)
+        if spares_packs:
+            self.kill_node(1)
+            for path in Path(self.nodes[index]["data_dir"], "files").glob("*.v1"):
+                if path.read_bytes().startswith(b"PRP\x02"):
+                    shutil.copy(path, Path(self.nodes[1]["data_dir"], "files"))
+            self.start_node(1)
+        shutil.rmtree(self.nodes[index]["data_dir"])
+        wait_until(lambda: self.client.get_status()["down_nodes"])
+
+    def restart_search_node(self):
+        self.kill_node(0)
+        self.start_node(0)
+
+    def list_lost_rows(self, index):
+        heading = "Continuing without the lost rows"
+        run_runbook(self, "lost-files.md", heading, LOST_NODE_IDS=self.node_ids[index])
+        return json.loads((self.data_directory.parent / "lost-rows.json").read_text())
+
+    def discard_lost_rows(self, row_count):
+        """Return the exported rows, once the cluster is healthy."""
+        heading = "Continuing without the lost rows"
+        run_runbook(self, "lost-files.md", heading, 1, ROW_COUNT=str(row_count))
+        table = self.client.open_table("photos")
+        wait_until(
+            lambda: table.collect_garbage() and self.client.get_status()["state"] == "healthy"
+        )
+        paths = (self.data_directory.parent / "remaining-rows").glob("*.parquet")
+        return pa.concat_tables(map(pq.read_table, paths)).sort_by("id")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with SplitCluster(tmp_path) as cluster:
+        yield cluster
+
+
+def create_photos(cluster):
+    """Return a table whose first 1,000 rows are on worker 1, and the others on worker 2."""
+    table = cluster.write_to_worker(1, lambda: create_table(cluster.client, "photos", ROWS[:1000]))
+    cluster.write_to_worker(2, lambda: table.upsert(ROWS[1000:]))
+    return table
+
+
+def test_lost_segment_and_pack_list_are_rewritten_from_a_search_node(cluster):
+    table = create_photos(cluster)
+    with Load(table, ROWS, uses_files=False) as load:
+        cluster.destroy_worker(2, spares_packs=True)
+        cluster.client.declare_node_destroyed(cluster.node_ids[2])
+        directories = [Path(cluster.nodes[index]["data_dir"], "files") for index in (1, 3, 4)]
+        vector = ROWS["embedding"][1000].values.to_numpy().tobytes()
+        wait_until(lambda: find_files(directories, vector))
+        load.wait_for_progress()
+    assert table.list_lost_rows() == []
+    cluster.discard_lost_rows(0)
+    cluster.restart_search_node()
+    load.assert_table_complete()
+
+
+def test_rows_of_a_lost_pack_are_listed_and_discarded(cluster):
+    table = create_photos(cluster)
+    with Load(table, ROWS, uses_files=False) as load:
+        load.takedown_ids = iter(range(900))
+        cluster.destroy_worker(2)
+        listing = cluster.list_lost_rows(2)
+        assert [int(id) for id in listing["segments"][0]["ids"]] == list(range(1000, 3000))
+        with pytest.raises(pinrank.DataCorruptedError, match="list-lost"):
+            table.get([1500], columns=["image"]).to_arrow()
+        with pytest.raises(pinrank.ConflictError, match="2000 lost rows"):
+            table.discard_lost_rows(max_row_count=1999)
+        assert len(table.get([1500], columns=["caption"]).to_arrow()) == 1
+        exported_rows = cluster.discard_lost_rows(listing["row_count"])
+    assert set(range(1000)) - load.taken_down_ids <= set(get_ids(exported_rows)) <= set(range(1000))
+    table.upsert(ROWS[1000:])
+    load.assert_table_complete()
+
+
+def test_searches_fail_at_once_until_a_lost_segment_is_discarded(cluster):
+    table = create_photos(cluster)
+    cluster.destroy_worker(2)
+    cluster.restart_search_node()
+    listing = cluster.list_lost_rows(2)
+    with pytest.raises(pinrank.DataCorruptedError, match="list-lost"):
+        table.search(QUERIES[0], k=1).to_arrow()
+
+    async def list_lost_rows():
+        client = await pinrank.aio.connect(cluster.urls[0], cluster.token)
+        return await (await client.open_table("photos")).list_lost_rows()
+
+    (rows,) = asyncio.run(list_lost_rows())
+    assert (rows["row_count"], rows["ids"], rows["id_range"]) == (2000, [], [1000, 2999])
+    exported_rows = cluster.discard_lost_rows(listing["row_count"])
+    assert exported_rows["image"].to_pylist() == ROWS[:1000]["image"].to_pylist()
+    assert len(table.search(QUERIES[0], k=5000).to_arrow()) == 1000
+
+
+def test_rows_of_a_lost_patch_do_not_return_to_their_older_values(cluster):
+    table = cluster.write_to_worker(1, lambda: create_table(cluster.client, "photos", ROWS))
+    feed = pa.table({"id": range(10, 20), "caption": ["revoked"] * 10})
+    cluster.write_to_worker(2, lambda: table.merge(feed))
+    cluster.destroy_worker(2)
+    cluster.restart_search_node()
+    listing = cluster.list_lost_rows(2)
+    assert table.list_lost_rows()[0]["ids"] == list(range(10, 20))
+    cluster.discard_lost_rows(listing["row_count"])
+    assert get_ids(read_rows(table)) == [*range(10), *range(20, 3000)]
