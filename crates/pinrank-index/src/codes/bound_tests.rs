@@ -14,7 +14,7 @@ use self::vectors::{Distribution, METRICS};
 use super::*;
 use crate::kernel::{Kernel, TILE_ROWS, TileBuffer, list_tile_slots};
 use crate::mask::is_bit_set;
-use crate::optimize::{list_cluster_survivors, list_survivors, visit_bounds};
+use crate::optimize::{list_survivors, visit_bounds, visit_cluster_survivors};
 
 #[test]
 fn no_code_discards_a_row_at_its_own_score() {
@@ -98,9 +98,10 @@ fn check_cluster_bounds(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) {
                 .flat_map(|kernel| (0..clusters.stage_count()).map(move |index| (kernel, index)))
             {
                 let mut words = vec![0; clusters.tile_count()];
-                visit_bounds(kernel, (&clusters, words.len()), (query, threshold), |mut bounds| {
+                let tiles = 0..words.len();
+                visit_bounds(kernel, (&clusters, &[tiles]), (query, threshold), |mut bounds| {
                     bounds.force_stage(stage_index);
-                    list_cluster_survivors(kernel, bounds, &mut words);
+                    visit_cluster_survivors(kernel, bounds, |index, word| words[index] = word);
                 });
                 let is_lost = |&position: &usize| {
                     scores[position] >= threshold

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use self::probe::Probe;
 #[cfg(test)]
-pub use self::probe::{list_cluster_survivors, list_survivors, visit_bounds};
+pub use self::probe::{list_survivors, visit_bounds, visit_cluster_survivors};
 use crate::SegmentIndex;
 use crate::codes::{ClusterCodes, NibbleCodes, Prefilter, RowCodes, RunCodes, sample_rows};
 use crate::kernel::TILE_ROWS;
@@ -96,11 +96,11 @@ fn build_prefilter(
         SAMPLE_ROWS,
         &queries,
     ) {
-        clusters.typical_axis_count = probe.count_axes(frame, &clusters);
+        let cost;
+        (clusters.typical_axis_count, cost) = probe.measure_clusters(frame, &clusters);
         // Residuals that need nearly all axes cost about as much as 4-bit codes, and take more memory.
         if clusters.typical_axis_count <= dimension * 7 / 8 {
-            let (tile_count, clusters) = (clusters.tile_count(), Prefilter::Clusters(clusters));
-            options.push((probe.estimate_cost(frame, &clusters, tile_count), clusters));
+            options.push((cost, Prefilter::Clusters(clusters)));
             order = Some(cluster_order);
         }
     }

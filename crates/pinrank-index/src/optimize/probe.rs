@@ -1,10 +1,11 @@
 //! Measures how well a prefilter prunes for typical queries.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::codes::{
-    BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, Frame, LinearQuery,
-    Prefilter, RunCodes, SelectedCounts,
+    BlockBounds, BoundBuffers, ClusterCodes, ClusterQueries, Frame, LinearQuery, Prefilter,
+    RunCodes, SelectedCounts,
 };
 use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
 use crate::scan::clusters::INITIAL_DEVIATIONS;
@@ -15,8 +16,11 @@ use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 const PROBE_SELECTIVITY: usize = 16_384;
 /// The batch sizes whose costs count equally.
 const BATCH_SIZES: [usize; 3] = [1, 16, 256];
+/// Clusters are probed in this many evenly spaced blocks of this many tiles.
+const PROBE_BLOCK_COUNT: usize = 32;
+const PROBE_BLOCK_TILES: usize = 4;
 
-/// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`.
+/// Returns, for each of the first `tile_count` tiles, the rows that survive a `prefilter` without clusters.
 pub fn list_survivors(
     kernel: Kernel,
     (frame, prefilter): (&Frame, &Prefilter),
@@ -52,49 +56,53 @@ pub fn list_survivors(
                 }
             }
         }
-        Prefilter::Clusters(clusters) => {
-            visit_bounds(kernel, (clusters, tile_count), (query, threshold), |bounds| {
-                list_cluster_survivors(kernel, bounds, &mut words)
-            });
-        }
+        Prefilter::Clusters(_) => unreachable!("clusters are probed with `visit_bounds`"),
     }
     words
 }
 
-/// Calls `visit` with the bounds of the first `tile_count` tiles of `clusters` for one query, and
-/// returns the work that it did.
+/// Calls `visit` with the bounds of each of `blocks` of tiles of `clusters` for one query, and returns
+/// the sum over those tiles of the axes that it multiplied.
 pub fn visit_bounds(
     kernel: Kernel,
-    (clusters, tile_count): (&ClusterCodes, usize),
+    (clusters, blocks): (&ClusterCodes, &[Range<usize>]),
     (query, threshold): (&LinearQuery, f64),
-    visit: impl FnOnce(BlockBounds),
-) -> BoundWork {
+    mut visit: impl FnMut(BlockBounds),
+) -> usize {
     let queries = ClusterQueries::new(kernel, clusters, std::slice::from_ref(query));
     let (buffers, mut counts) = (&mut BoundBuffers::default(), SelectedCounts::default());
-    counts.reset_counts(1, tile_count);
-    counts.count_rows(&vec![u64::MAX; tile_count]);
-    counts.assign_query(0);
-    visit(kernel.vectorize(
-        #[inline(always)]
-        |kernel| {
-            BlockBounds::new(
-                kernel,
-                (clusters, 0..tile_count),
-                (&queries, &[threshold]),
-                (&counts, INITIAL_DEVIATIONS),
-                buffers,
-            )
-        },
-    ));
-    buffers.work
+    let mut axis_count = 0;
+    for tiles in blocks {
+        counts.reset_counts(1, tiles.len());
+        counts.count_rows(&vec![u64::MAX; tiles.len()]);
+        counts.assign_query(0);
+        visit(kernel.vectorize(
+            #[inline(always)]
+            |kernel| {
+                BlockBounds::new(
+                    kernel,
+                    (clusters, tiles.clone()),
+                    (&queries, &[threshold]),
+                    (&counts, INITIAL_DEVIATIONS),
+                    buffers,
+                )
+            },
+        ));
+        axis_count += buffers.work.axis_count;
+    }
+    axis_count
 }
 
-/// Sets `words` to the rows of each tile that survive the `bounds` of one query.
-pub fn list_cluster_survivors(kernel: Kernel, mut bounds: BlockBounds, words: &mut [u64]) {
+/// Calls `keep_rows` with the index of each tile of a block of which one query keeps rows, and those.
+pub fn visit_cluster_survivors(
+    kernel: Kernel,
+    mut bounds: BlockBounds,
+    mut keep_rows: impl FnMut(usize, u64),
+) {
     let mut kept_words = Vec::new();
     for tile_index in bounds.list_tiles() {
         bounds.bound_rows(kernel, (tile_index, &[]), |_| u64::MAX, &mut kept_words);
-        words[tile_index] = kept_words.pop().map_or(0, |(_, word)| word);
+        kept_words.drain(..).for_each(|(_, word)| keep_rows(tile_index, word));
     }
 }
 
@@ -134,19 +142,30 @@ impl Probe {
         average_batch_costs(frame, tile_cost, rates.iter().sum::<f64>() / tile_count as f64)
     }
 
-    /// Returns the mean number of axes that the queries multiply for a row of `clusters`.
-    pub fn count_axes(&self, frame: &Frame, clusters: &ClusterCodes) -> usize {
-        let count_query_axes = |(vector, threshold): &(Vec<f32>, f64)| {
-            let (tiles, query) =
-                ((clusters, clusters.tile_count()), (&frame.transform_query(vector), *threshold));
-            let words = &mut vec![0; clusters.tile_count()];
-            visit_bounds(Kernel::get_default(), tiles, query, |bounds| {
-                list_cluster_survivors(Kernel::get_default(), bounds, words)
-            })
-            .axis_count
-        };
-        self.queries.iter().map(count_query_axes).sum::<usize>()
-            / (self.queries.len() * clusters.tile_count()).max(1)
+    /// Returns the mean number of axes that the queries multiply for a row of `clusters`, and the cost
+    /// of scans with them over that without.
+    pub fn measure_clusters(&self, frame: &Frame, clusters: &ClusterCodes) -> (usize, f64) {
+        let (kernel, tile_count) = (Kernel::get_default(), clusters.tile_count());
+        let stride = tile_count.div_ceil(PROBE_BLOCK_COUNT).max(PROBE_BLOCK_TILES);
+        let starts = (0..tile_count).step_by(stride);
+        let blocks =
+            Vec::from_iter(starts.map(|start| start..tile_count.min(start + PROBE_BLOCK_TILES)));
+        let (mut axis_sum, mut survivor_count) = (0, 0);
+        for (vector, threshold) in &self.queries {
+            let query = (&frame.transform_query(vector), *threshold);
+            axis_sum += visit_bounds(kernel, (clusters, &blocks), query, |bounds| {
+                visit_cluster_survivors(kernel, bounds, |_, word| {
+                    survivor_count += word.count_ones()
+                });
+            });
+        }
+        let word_count = (self.queries.len() * blocks.iter().map(Range::len).sum::<usize>()).max(1);
+        let survival_rate = f64::from(survivor_count) / (word_count * TILE_ROWS) as f64;
+        let axis_count = axis_sum / word_count;
+        (
+            axis_count,
+            average_batch_costs(frame, TileCost::for_clusters(clusters, axis_count), survival_rate),
+        )
     }
 
     /// Returns, for each of the first tiles, the fraction of the row-query pairs that survive.

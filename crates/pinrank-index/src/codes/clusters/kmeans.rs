@@ -1,6 +1,7 @@
 //! Divides a segment's rows into clusters, from their row codes. It affects only speed.
 
 use std::array;
+use std::ops::Range;
 
 use bytemuck::{Zeroable, cast_slice};
 use rand::rngs::SmallRng;
@@ -31,6 +32,8 @@ const REASSIGNMENT_INTERVAL_ROUNDS: usize = 4;
 const MAX_RELATIVE_DISTANCE: f64 = 0.88;
 /// A cluster must reduce the sum of the squared residuals by that of this many rows.
 const MIN_CLUSTER_GAIN: f64 = 16.0;
+/// The number of rows by which prefetching runs ahead.
+const PREFETCH_ROWS: usize = 16;
 
 /// Some rows, their clusters, and the means of those.
 pub struct Clustering<'a> {
@@ -120,6 +123,18 @@ impl<'a> Clustering<'a> {
 
     fn dimension(&self) -> usize {
         self.codes.frame.dimension()
+    }
+
+    /// Iterates over the positions, and prefetches the rows of later ones.
+    #[inline(always)]
+    fn iter_positions(&self) -> impl Iterator<Item = u32> {
+        self.positions.iter().enumerate().map(
+            #[inline(always)]
+            |(index, &position)| {
+                self.codes.prefetch_rows(get_upcoming(&self.positions, index..index + 1));
+                position
+            },
+        )
     }
 
     fn compute_mean_distance(&self) -> f64 {
@@ -241,7 +256,7 @@ impl<'a> Clustering<'a> {
         self.kernel.vectorize(
             #[inline(always)]
             |_| {
-                for (&position, &cluster) in self.positions.iter().zip(&self.assignments) {
+                for (position, &cluster) in self.iter_positions().zip(&self.assignments) {
                     let (terms, cluster) =
                         (self.codes.terms()[position as usize], cluster as usize);
                     if terms.scale() <= self.max_scale {
@@ -270,8 +285,8 @@ impl<'a> Clustering<'a> {
         self.kernel.vectorize(
             #[inline(always)]
             |_| {
-                for ((distance, &position), &index) in
-                    distances.iter_mut().zip(&self.positions).zip(indexes)
+                for ((distance, position), &index) in
+                    distances.iter_mut().zip(self.iter_positions()).zip(indexes)
                 {
                     decode_row(self.codes, position, &mut row);
                     let point = &points[index as usize * row.len()..][..row.len()];
@@ -291,7 +306,9 @@ impl<'a> Clustering<'a> {
             #[inline(always)]
             |kernel| {
                 let columns = PointColumns::new(kernel, self.dimension(), points);
-                for positions in positions.chunks(PRODUCT_ROWS) {
+                for start in (0..positions.len()).step_by(PRODUCT_ROWS) {
+                    self.codes.prefetch_rows(get_upcoming(positions, start..start + PRODUCT_ROWS));
+                    let positions = &positions[start..positions.len().min(start + PRODUCT_ROWS)];
                     let padded = array::from_fn(|index| positions[index.min(positions.len() - 1)]);
                     nearest.extend(
                         &columns.find_nearest(kernel, self.codes, padded)[..positions.len()],
@@ -376,6 +393,12 @@ impl PointColumns {
             index.min(self.point_count as u32 - 1)
         })
     }
+}
+
+/// Returns the `positions` that are [`PREFETCH_ROWS`] after `indexes`, if all exist.
+#[inline(always)]
+fn get_upcoming(positions: &[u32], indexes: Range<usize>) -> &[u32] {
+    positions.get(indexes.start + PREFETCH_ROWS..indexes.end + PREFETCH_ROWS).unwrap_or_default()
 }
 
 #[inline(always)]
