@@ -12,9 +12,9 @@ use crate::codes::{
 use crate::kernel::TILE_ROWS;
 use crate::memory::prefetch_elements;
 
-/// The standard deviations that a stage allows for at the start of a scan, and their limits.
-pub const INITIAL_DEVIATIONS: f32 = 2.3;
-const DEVIATION_RANGE: [f32; 2] = [0.5, 4.0];
+/// The standard deviations that the first stage allows for at the start of a scan, and their limits.
+pub const INITIAL_DEVIATIONS: f32 = 2.5;
+const DEVIATION_RANGE: [f32; 2] = [0.8, 4.5];
 /// A deviation more adds about a third to the cost of the stages, and divides their survivors by ten.
 /// The sum is lowest where the survivors' estimated cost is this fraction of the stages'.
 const SURVIVOR_COST_FRACTION: f64 = 0.05;

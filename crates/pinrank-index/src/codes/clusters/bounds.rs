@@ -21,8 +21,11 @@ const MIN_RADIUS_SHARE: f32 = 0.3;
 /// Only selected rows cost anything if they survive, so half as many need this many fewer deviations.
 const DEVIATIONS_PER_HALVING: f32 = 0.2;
 const FULL_TILE_BITS: i32 = (TILE_ROWS as f32).to_bits() as i32;
-/// More survivors of a tile than this cost more from their row codes than from the last stage.
-const MAX_EARLY_SURVIVORS: u32 = 2;
+/// Each later stage adds more axes, which fewer other queries need loaded. So avoiding it is worth more
+/// survivors, and the stage before it allows for this many fewer deviations.
+const DEVIATIONS_PER_STAGE: f32 = 0.28;
+/// A tile with more survivors than this probably has true candidates, which no stage would discard.
+const MAX_MISPREDICTED_ROWS: u32 = 2;
 
 /// What a thread keeps from one block to the next.
 #[derive(Default)]
@@ -230,10 +233,11 @@ impl<'a> BlockBounds<'a> {
             );
             let mut bits = [last_bit; LINE_LANES];
             for stage in (0..MAX_STAGE_COUNT - 1).rev() {
+                let discount = stage as f32 * DEVIATIONS_PER_STAGE * summary.typical_scale;
                 bits = compute_lanes(
                     #[inline(always)]
                     |lane| {
-                        let spread = spreads[stage][lane] * scales[lane];
+                        let spread = spreads[stage][lane] * (scales[lane] - discount);
                         let key = kernel.multiply_add(
                             error_weights[stage][lane],
                             summary.typical_errors[stage],
@@ -327,46 +331,24 @@ impl<'a> BlockBounds<'a> {
                 (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
             );
             kernel.list_staged_members(stages, queries.step_counts, members);
-            while members.count > 0 {
-                let words = &mut words[..members.count];
-                let step_count = members.step_count;
-                let lines = (std::mem::take(&mut upcoming), &mut **unpacked_lines);
-                kernel.scan_residuals(&tile, &queries, members, words, lines);
-                work.axis_count += step_count * STEP_AXES * members.count.min(group_size);
-                if summary.unbounded_rows != 0 {
-                    words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
-                }
-                let kept_count = kernel.list_nonzero_words(words, kept_indexes);
-                let mut repeated_count = 0;
-                for index in 0..kept_count {
-                    let index = kept_indexes[index] as usize;
-                    let member = members.members[index];
-                    let word = words[index] & get_selection(first_member + usize::from(member));
-                    let early_count = word.count_ones()
-                        * u32::from(members.get_stage_index(index, group_size) < last_stage);
-                    work.mispredicted_count += early_count.min(MAX_EARLY_SURVIVORS) as usize;
-                    if early_count > MAX_EARLY_SURVIVORS {
-                        kept_indexes[repeated_count] = member.into();
-                        repeated_count += 1;
-                    } else {
-                        output.push((first_member as u32 + u32::from(member), word));
-                    }
-                }
-                members.clear_members();
-                if repeated_count > 0 {
-                    for (output, &member) in
-                        members.members.iter_mut().zip(&kept_indexes[..repeated_count])
-                    {
-                        (*output, members.stage_bits[member as usize]) =
-                            (member as u8, 1 << last_stage);
-                    }
-                    members.count_members(
-                        repeated_count,
-                        queries.step_counts[last_stage],
-                        group_size,
-                    );
-                    prefetch_elements(clusters.get_stage_lines(segment_tile, last_stage));
-                }
+            if members.count == 0 {
+                continue;
+            }
+            let words = &mut words[..members.count];
+            let lines = (std::mem::take(&mut upcoming), &mut **unpacked_lines);
+            kernel.scan_residuals(&tile, &queries, members, words, lines);
+            work.axis_count += members.step_count * STEP_AXES * members.count.min(group_size);
+            if summary.unbounded_rows != 0 {
+                words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
+            }
+            let kept_count = kernel.list_nonzero_words(words, kept_indexes);
+            for &index in &kept_indexes[..kept_count] {
+                let member = first_member + usize::from(members.members[index as usize]);
+                let word = words[index as usize] & get_selection(member);
+                let is_early = members.get_stage_index(index as usize, group_size) < last_stage;
+                work.mispredicted_count +=
+                    word.count_ones().min(MAX_MISPREDICTED_ROWS) as usize * usize::from(is_early);
+                output.push((member as u32, word));
             }
         }
         prefetch_elements(upcoming);
