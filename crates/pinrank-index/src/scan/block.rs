@@ -15,7 +15,7 @@ pub const PREFETCH_DISTANCE: usize = 3;
 const MIN_PREFETCHED_ROWS: usize = 16;
 /// Collecting survivors costs mispredicted branches, so a small batch does it only once for a
 /// strip of tiles. A strip has up to this many tile-query pairs, but at least one tile.
-const STRIP_WORDS: usize = 512;
+const STRIP_WORDS: usize = 1024;
 const MAX_STRIP_TILES: usize = 32;
 /// Bounding a whole tile from its row codes costs a query as much as bounding this many pairs.
 const MAX_SPARSE_WORD_ROWS: u32 = 12;

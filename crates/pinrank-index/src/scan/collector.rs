@@ -127,7 +127,7 @@ impl Collector {
         let mut state = self.state.lock();
         if self.mode != Mode::Exact {
             state.lower_estimates.extend(lower_estimates);
-            if state.lower_estimates.len() >= self.k.saturating_add(self.k / 32) {
+            if state.lower_estimates.len() >= self.k.saturating_add(self.k / 8) {
                 self.apply_estimates(&mut state.lower_estimates);
             }
         }

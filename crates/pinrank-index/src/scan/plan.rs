@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use super::MAX_BLOCK_TILES;
 use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::EncodedQueries;
@@ -20,8 +21,10 @@ use crate::{Kernel, ScanTarget};
 /// A pass tries a prefilter only if its relative cost without any survivors is below this.
 const MAX_PREFILTER_COST: f64 = 0.9;
 
-/// A threshold from a seed, a sample or a running scan counts as one from this many scanned rows.
+/// A threshold from a sample or a running scan counts as one from this many scanned rows.
 const GUESS_ROWS: usize = 512;
+/// The same for one from a seed, which is about that of a whole segment.
+const SEED_ROWS: usize = MAX_BLOCK_TILES * TILE_ROWS;
 
 /// The rows that a scan covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,11 +135,11 @@ impl Pass {
     /// Returns about how many rows the member with the weakest threshold has scanned.
     pub fn estimate_min_progress(&self, collectors: &[&Collector]) -> usize {
         let members = self.groups.iter().flat_map(|group| &group.members);
-        let row_counts = members.map(|member| match collectors[member.query_index] {
-            collector if collector.has_threshold() => {
-                collector.get_scanned_row_count() + GUESS_ROWS
-            }
-            collector => collector.get_scanned_row_count(),
+        let row_counts = members.map(|member| {
+            let collector = collectors[member.query_index];
+            let is_seeded = collector.seed_count.load(Ordering::Relaxed) > 0;
+            let guess_rows = if is_seeded { SEED_ROWS } else { GUESS_ROWS };
+            collector.get_scanned_row_count() + guess_rows * usize::from(collector.has_threshold())
         });
         row_counts.min().unwrap_or(0)
     }

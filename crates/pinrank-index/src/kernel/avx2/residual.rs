@@ -5,11 +5,13 @@ use std::arch::x86_64::*;
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::add_products;
+use crate::kernel::prefetcher::StepPrefetcher;
 use crate::kernel::{
-    FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, ResidualQueries, ResidualQuery,
-    ResidualTile, STEP_AXES, StagedMembers, Step, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS, portable,
+    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, ResidualQueries,
+    ResidualQuery, ResidualTile, STEP_AXES, StagedMembers, Step, TILE_ROWS, WIDE_GROUPS,
+    WIDE_STEPS, portable,
 };
-use crate::memory::{Line, prefetch_elements};
+use crate::memory::Line;
 
 /// The queries that [`scan_residuals`] multiplies at once.
 pub const RESIDUAL_GROUP: usize = 2;
@@ -20,7 +22,6 @@ const QUARTERS: usize = TILE_ROWS / 16;
 type AxisPair = [__m256i; QUARTERS];
 type UnpackedStep = [AxisPair; STEP_AXES / 2];
 
-/// The tile is unpacked once, so that a query needs no shifts, masks or horizontal additions.
 #[target_feature(enable = "avx2,bmi1")]
 pub fn scan_residuals(
     tile: &ResidualTile,
@@ -29,13 +30,28 @@ pub fn scan_residuals(
     words: &mut [u64],
     (upcoming, buffer): (&[Line], &mut [Line]),
 ) {
+    match upcoming.len() <= members.step_count {
+        true => scan_groups::<1>(tile, queries, members, words, (upcoming, buffer)),
+        false => scan_groups::<GROUP_LINES>(tile, queries, members, words, (upcoming, buffer)),
+    }
+}
+
+/// Unpacks the tile once, so that a query needs no shifts, masks or horizontal additions. Each step of
+/// the unpacking and of a group has `PREFETCHES` prefetch instructions.
+#[target_feature(enable = "avx2,bmi1")]
+#[inline(never)]
+fn scan_groups<const PREFETCHES: usize>(
+    tile: &ResidualTile,
+    queries: &ResidualQueries,
+    members: &StagedMembers,
+    words: &mut [u64],
+    (upcoming, buffer): (&[Line], &mut [Line]),
+) {
     let step_count = queries.step_counts[members.get_stage_index(0, RESIDUAL_GROUP)];
     let steps: &mut [UnpackedStep] = cast_slice_mut(&mut buffer[..step_count * STEP_AXES]);
-    // A burst of prefetches would stall, so each group and the unpacking issue a part.
-    let part_count = members.count.div_ceil(RESIDUAL_GROUP) + 1;
-    let mut upcoming = upcoming.chunks((upcoming.len() as u32 / part_count as u32) as usize + 1);
-    prefetch_elements(upcoming.next().unwrap_or_default());
-    unpack_steps(tile, steps);
+    let prefetcher =
+        &mut StepPrefetcher::new(upcoming, PREFETCHES * (members.step_count + step_count));
+    unpack_steps::<PREFETCHES>(tile, steps, prefetcher);
     let selectors = cast_ref::<_, [__m256i; QUARTERS]>(tile.scales).map(|scales| {
         let clusters = _mm256_and_si256(scales, _mm256_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
         let bytes = _mm256_mullo_epi16(clusters, _mm256_set1_epi16(0x0202));
@@ -46,14 +62,18 @@ pub fn scan_residuals(
     let (group_words, rest_words) = words[..members.count].as_chunks_mut();
     macro_rules! bound_group {
         ($group:expr, $count:expr) => {{
-            prefetch_elements(upcoming.next().unwrap_or_default());
             let stage_index = members.stage_bits[usize::from($group[0])].trailing_zeros() as usize;
             let steps = &steps[..queries.step_counts[stage_index]];
             let mut group = [queries.get_query($group[0], stage_index); $count];
             for index in 1..$group.len() {
                 group[index] = queries.get_query($group[index], stage_index);
             }
-            bound_residuals((tile, steps, &selectors), group, stage_index)
+            bound_residuals::<_, PREFETCHES>(
+                (tile, steps, &selectors),
+                group,
+                stage_index,
+                prefetcher,
+            )
         }};
     }
     for (group, words) in groups.iter().zip(group_words) {
@@ -67,7 +87,12 @@ pub fn scan_residuals(
 /// Fills `output` with the first steps of `tile`.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn unpack_steps(tile: &ResidualTile, output: &mut [UnpackedStep]) {
+fn unpack_steps<const PREFETCHES: usize>(
+    tile: &ResidualTile,
+    output: &mut [UnpackedStep],
+    prefetcher: &mut StepPrefetcher,
+) {
+    prefetcher.prefetch_next(PREFETCHES * WIDE_STEPS);
     // Knowing this constant, the compiler would use twice as many shuffles.
     let order = keep_order(cast([[0_u8, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15]; 2]));
     let (wide_steps, narrow_steps) = output.split_at_mut(WIDE_STEPS);
@@ -79,6 +104,7 @@ fn unpack_steps(tile: &ResidualTile, output: &mut [UnpackedStep]) {
     }
     let mask = _mm256_set1_epi8(0x0F);
     for ([first, second, third, fourth], step) in narrow_steps.iter_mut().zip(tile.steps) {
+        prefetcher.prefetch_next(PREFETCHES);
         for quarter in 0..QUARTERS {
             let [low, high] = split_lanes(step, quarter, order);
             first[quarter] = _mm256_and_si256(low, mask);
@@ -107,7 +133,18 @@ pub fn list_staged_members(
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    portable::sort_members(stages, (step_counts, RESIDUAL_GROUP), output, |line, stage_index| {
+    sort_members(stages, (step_counts, RESIDUAL_GROUP), output);
+}
+
+/// Like [`list_staged_members`], for a kernel with groups of `group_size`.
+#[target_feature(enable = "avx2,popcnt")]
+#[inline]
+pub fn sort_members(
+    stages: &[[u8; LINE_LANES]],
+    (step_counts, group_size): (&[usize], usize),
+    output: &mut StagedMembers,
+) {
+    portable::sort_members(stages, (step_counts, group_size), output, |line, stage_index| {
         let shift = _mm_cvtsi32_si128(7 - stage_index as i32);
         _mm_movemask_epi8(_mm_sll_epi16(cast(*line), shift)) as u16
     });
@@ -117,10 +154,11 @@ pub fn list_staged_members(
 /// multiplications of 32-bit sums. A whole sum fits 16 bits.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn bound_residuals<const COUNT: usize>(
+fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     (tile, steps, selectors): (&ResidualTile, &[UnpackedStep], &[__m256i; QUARTERS]),
     queries: [ResidualQuery; COUNT],
     stage_index: usize,
+    prefetcher: &mut StepPrefetcher,
 ) -> [u64; COUNT] {
     let mut sums = [[_mm256_setzero_si256(); QUARTERS]; COUNT];
     for index in 0..COUNT {
@@ -128,6 +166,7 @@ fn bound_residuals<const COUNT: usize>(
         sums[index] = [_mm256_set1_epi32(queries[index].terms.initial_dot); QUARTERS];
     }
     for (step_index, step) in steps.iter().enumerate() {
+        prefetcher.prefetch_next(PREFETCHES);
         for (pair_index, pair) in (step_index * step.len()..).zip(step) {
             let mut codes = [_mm256_setzero_si256(); COUNT];
             for index in 0..COUNT {

@@ -1,6 +1,5 @@
 //! The kernel for x86-64 CPUs with AVX-512 VNNI.
 
-mod prefetcher;
 mod residual;
 mod scan;
 

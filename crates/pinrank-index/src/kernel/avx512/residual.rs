@@ -6,11 +6,11 @@ use std::mem::MaybeUninit;
 use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
 
 use super::BYTE_INDEXES;
-use super::prefetcher::StepPrefetcher;
+use crate::kernel::prefetcher::StepPrefetcher;
 use crate::kernel::{
     FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
     ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, Step, WIDE_GROUPS, WIDE_STEPS,
-    portable,
+    avx2,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -18,6 +18,8 @@ use crate::memory::{LINE_BYTES, Line};
 const MIN_SHARING_MEMBERS: usize = 3 * QUERY_GROUP + 1;
 /// Unpacked steps must stay in the L1 cache.
 const MAX_UNPACKED_STEPS: usize = 32;
+/// For up to this many lines of queries, table lookups beat the latency of compressing registers.
+const MAX_SORTED_LINES: usize = 2;
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
 pub fn scan_residuals(
@@ -27,7 +29,7 @@ pub fn scan_residuals(
     words: &mut [u64],
     (upcoming, _): (&[Line], &mut [Line]),
 ) {
-    let prefetcher = &mut StepPrefetcher::new(upcoming, members.step_count);
+    let prefetcher = &mut StepPrefetcher::new(upcoming, GROUP_LINES * members.step_count);
     let mut buffer = [const { MaybeUninit::uninit() }; 2 * MAX_UNPACKED_STEPS];
     let step_count = match members.count >= MIN_SHARING_MEMBERS {
         true => queries.step_counts[members.get_stage_index(MIN_SHARING_MEMBERS - 1, QUERY_GROUP)],
@@ -117,7 +119,7 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     }
     let groups: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.wide_groups[..2 * wide_step_count]);
     for (group_index, rows) in groups.iter().enumerate() {
-        prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES / 2);
+        prefetcher.prefetch_next(PREFETCHES * GROUP_LINES / 2);
         for index in 0..COUNT {
             // SAFETY: The lengths were asserted above.
             let word = unsafe { *queries[index].codes.as_flattened().get_unchecked(group_index) };
@@ -129,7 +131,7 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     }
     let steps: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.steps[..step_count - wide_step_count]);
     for (step_index, packed) in (wide_step_count..).zip(steps) {
-        prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES);
+        prefetcher.prefetch_next(PREFETCHES * GROUP_LINES);
         for half in 0..2 {
             let rows = extract_nibbles(*packed, half);
             for index in 0..COUNT {
@@ -162,17 +164,17 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     }
 }
 
-#[target_feature(enable = "popcnt")]
+#[target_feature(enable = "avx2,popcnt")]
 #[inline]
 pub fn list_staged_members(
     stages: &[[u8; LINE_LANES]],
     step_counts: &[usize],
     output: &mut StagedMembers,
 ) {
-    match is_x86_feature_detected!("avx512vbmi2") {
+    match stages.len() > MAX_SORTED_LINES && is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: The one additional CPU feature was just detected.
         true => unsafe { compress_members(stages.as_flattened(), step_counts, output) },
-        false => portable::list_staged_members(stages, step_counts, output),
+        false => avx2::sort_members(stages, (step_counts, QUERY_GROUP), output),
     }
 }
 

@@ -7,29 +7,29 @@ use crate::memory::{LINE_BYTES, Line, prefetch_element, prefetch_elements};
 pub struct StepPrefetcher<'a> {
     bytes: &'a [u8],
     offset: usize,
-    /// The bytes for each quarter of a step: at most one line.
+    /// The bytes for each prefetch instruction: at most one line.
     stride: usize,
 }
 
 impl<'a> StepPrefetcher<'a> {
-    /// Prepares to prefetch `lines` in `step_count` steps of a group of members.
+    /// Prepares to prefetch `lines` in `prefetch_count` instructions, and prefetches any excess at once.
     #[inline(always)]
-    pub fn new(lines: &'a [Line], step_count: usize) -> Self {
-        let (burst, lines) = lines.split_at(lines.len().saturating_sub(GROUP_LINES * step_count));
+    pub fn new(lines: &'a [Line], prefetch_count: usize) -> Self {
+        let (burst, lines) = lines.split_at(lines.len().saturating_sub(prefetch_count));
         prefetch_elements(burst);
-        let quarter_count = (GROUP_LINES * step_count).max(1) as u32;
-        let stride = ((lines.len() * LINE_BYTES) as u32).div_ceil(quarter_count) as usize;
+        let stride =
+            ((lines.len() * LINE_BYTES) as u32).div_ceil(prefetch_count.max(1) as u32) as usize;
         Self { bytes: bytemuck::cast_slice(lines), offset: 0, stride }
     }
 
-    /// Returns whether a step has at most one line. Repeating its prefetch would then cost more than
+    /// Returns whether a step of [`GROUP_LINES`] instructions has at most one line. Repeating its prefetch would then cost more than
     /// the short bursts of [`Self::prefetch_steps`].
     #[inline(always)]
     pub fn is_sparse(&self) -> bool {
         GROUP_LINES * self.stride <= LINE_BYTES
     }
 
-    /// Advances by `step_count` steps.
+    /// Advances by `step_count` such steps.
     #[inline(always)]
     pub fn prefetch_steps(&mut self, step_count: usize) {
         let start = self.offset.next_multiple_of(LINE_BYTES);
@@ -39,10 +39,10 @@ impl<'a> StepPrefetcher<'a> {
             .for_each(|offset| prefetch_element(self.bytes, offset));
     }
 
-    /// Advances by `quarter_count` quarters of a step.
+    /// Issues the next `count` instructions.
     #[inline(always)]
-    pub fn prefetch_quarters(&mut self, quarter_count: usize) {
-        for _ in 0..quarter_count {
+    pub fn prefetch_next(&mut self, count: usize) {
+        for _ in 0..count {
             prefetch_element(self.bytes, self.offset);
             self.offset += self.stride;
         }
