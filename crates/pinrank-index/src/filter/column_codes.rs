@@ -49,9 +49,13 @@ impl ColumnCodes {
 
     /// Returns the same keys in the row order of `index`, which must be of the same segment.
     pub fn reorder_rows(&self, index: &SegmentIndex) -> Self {
-        let (order, key_range) = (index.get_row_order().cloned(), self.key_range.clone());
-        Self::encode_keys(order, self.row_count, key_range, |position| self.get_key(position))
-            .expect("the key range has a layout")
+        let order = index.get_row_order().cloned();
+        // In a loop of their own, the cache misses of these reads overlap.
+        let find_slot = |slot| self.locate_row(get_position(order.as_deref(), slot)) as u32;
+        let old_slots = Vec::from_iter((0..self.row_count).map(find_slot));
+        let get_code = |slot: usize| self.get_code(old_slots[slot] as usize);
+        let chunks = encode_chunks(self.row_count, &self.layout, get_code);
+        Self { order, chunks, ..self.clone() }
     }
 
     /// Returns these codes with new keys at some positions, or `None` as [`Self::build`] does. It
@@ -66,14 +70,17 @@ impl ColumnCodes {
         let mut codes = match min_key <= *key_range.start() && *key_range.end() <= max_key {
             true => Self { key_range, ..self.clone() },
             false => {
-                let get_key = |position| self.get_key(position);
+                let get_key = |position| {
+                    Some(self.layout.decode_key(self.get_code(self.locate_row(position))?))
+                };
                 Self::encode_keys(self.order.clone(), self.row_count, key_range, get_key)?
             }
         };
         for (position, key) in keys {
             let slot = codes.locate_row(position as usize);
             let chunk = Arc::make_mut(&mut codes.chunks[slot / CHUNK_ROWS]);
-            chunk.write_key(&codes.layout, slot % CHUNK_ROWS, key);
+            let code = key.map(|key| codes.layout.encode_key(key));
+            chunk.write_code(&codes.layout, slot % CHUNK_ROWS, code);
             codes.may_have_nulls |= key.is_none();
         }
         Some(codes)
@@ -100,25 +107,18 @@ impl ColumnCodes {
         get_key: impl Fn(usize) -> Option<i128>,
     ) -> Option<Self> {
         let (layout, mut may_have_nulls) = (CodeLayout::new(&key_range)?, false);
-        let encode_chunk = |start: usize| {
-            let slots = start..row_count.min(start + CHUNK_ROWS);
-            let tile_count = slots.len().div_ceil(TILE_ROWS);
-            let planes = vec![Line::zeroed(); layout.byte_count * tile_count];
-            let mut chunk = Chunk { planes, valid_rows: vec![0; tile_count] };
-            for slot in slots {
-                let key = get_key(order.as_ref().map_or(slot, |order| order.positions[slot] as _));
-                chunk.write_key(&layout, slot - start, key);
-                may_have_nulls |= key.is_none();
-            }
-            Arc::new(chunk)
+        let get_code = |slot| {
+            let key = get_key(get_position(order.as_deref(), slot));
+            may_have_nulls |= key.is_none();
+            key.map(|key| layout.encode_key(key))
         };
-        let chunks = (0..row_count).step_by(CHUNK_ROWS).map(encode_chunk).collect();
+        let chunks = encode_chunks(row_count, &layout, get_code);
         Some(Self { order, row_count, layout, key_range, may_have_nulls, chunks })
     }
 
-    fn get_key(&self, position: usize) -> Option<i128> {
-        let slot = self.locate_row(position);
-        self.chunks[slot / CHUNK_ROWS].read_key(&self.layout, slot % CHUNK_ROWS)
+    #[inline]
+    fn get_code(&self, slot: usize) -> Option<u64> {
+        self.chunks[slot / CHUNK_ROWS].read_code(&self.layout, slot % CHUNK_ROWS)
     }
 
     fn locate_row(&self, position: usize) -> usize {
@@ -140,24 +140,48 @@ impl Chunk {
     }
 
     #[inline]
-    fn write_key(&mut self, layout: &CodeLayout, row: usize, key: Option<i128>) {
+    fn write_code(&mut self, layout: &CodeLayout, row: usize, code: Option<u64>) {
         let (tile, lane) = (row / TILE_ROWS, row % TILE_ROWS);
-        let mut code = key.map_or(0, |key| layout.encode_key(key));
+        let mut bytes = code.unwrap_or(0);
         for byte_index in (0..layout.byte_count).rev() {
-            self.planes[byte_index * self.valid_rows.len() + tile].0[lane] = code as u8;
-            code >>= 8;
+            self.planes[byte_index * self.valid_rows.len() + tile].0[lane] = bytes as u8;
+            bytes >>= 8;
         }
         let word = &mut self.valid_rows[tile];
-        *word = *word & !(1 << lane) | u64::from(key.is_some()) << lane;
+        *word = *word & !(1 << lane) | u64::from(code.is_some()) << lane;
     }
 
     #[inline]
-    fn read_key(&self, layout: &CodeLayout, row: usize) -> Option<i128> {
+    fn read_code(&self, layout: &CodeLayout, row: usize) -> Option<u64> {
         let (tile, lane) = (row / TILE_ROWS, row % TILE_ROWS);
         let bytes = (0..layout.byte_count).map(|index| self.get_plane(index)[tile].0[lane]);
         let code = bytes.fold(0, |code, byte| code << 8 | u64::from(byte));
-        (self.valid_rows[tile] >> lane & 1 == 1).then(|| layout.decode_key(code))
+        (self.valid_rows[tile] >> lane & 1 == 1).then_some(code)
     }
+}
+
+#[inline]
+fn get_position(order: Option<&RowOrder>, slot: usize) -> usize {
+    order.map_or(slot, |order| order.positions[slot] as usize)
+}
+
+/// Stores the code of each slot, where `None` is null.
+fn encode_chunks(
+    row_count: usize,
+    layout: &CodeLayout,
+    mut get_code: impl FnMut(usize) -> Option<u64>,
+) -> Vec<Arc<Chunk>> {
+    let encode_chunk = |start: usize| {
+        let slots = start..row_count.min(start + CHUNK_ROWS);
+        let tile_count = slots.len().div_ceil(TILE_ROWS);
+        let planes = vec![Line::zeroed(); layout.byte_count * tile_count];
+        let mut chunk = Chunk { planes, valid_rows: vec![0; tile_count] };
+        for slot in slots {
+            chunk.write_code(layout, slot - start, get_code(slot));
+        }
+        Arc::new(chunk)
+    };
+    (0..row_count).step_by(CHUNK_ROWS).map(encode_chunk).collect()
 }
 
 /// Returns the smallest range that contains `range` and `keys`.
