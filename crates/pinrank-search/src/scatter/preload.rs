@@ -40,6 +40,11 @@ impl Preloader for SearchCluster {
         timeout(ASSIGNMENT_TIMEOUT, assigned).await.ok();
     }
 
+    fn count_group_nodes(&self) -> usize {
+        let assignment = self.state.routes.assignment.get_assignment().unwrap_or_default();
+        assignment.groups.iter().map(|group| group.members.len()).max().unwrap_or(0)
+    }
+
     fn choose_shard(&self, row_counts: &[u64], first_candidate: ShardId) -> ShardId {
         let assignment = self.state.routes.assignment.get_assignment().unwrap_or_default();
         assignment.choose_shard(row_counts, first_candidate)

@@ -50,6 +50,11 @@ pub trait Preloader: Send + Sync + 'static {
     /// Learns where the shards are, if this node has not needed to know before.
     async fn locate_shards(&self) {}
 
+    /// Returns the number of nodes in the largest search group.
+    fn count_group_nodes(&self) -> usize {
+        1
+    }
+
     /// Returns the shard whose nodes have the most room, if the shards have `row_counts` rows of a
     /// table. It is `first_candidate` if none is better.
     fn choose_shard(&self, _row_counts: &[u64], first_candidate: ShardId) -> ShardId {

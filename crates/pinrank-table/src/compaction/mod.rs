@@ -36,8 +36,8 @@ const MAX_ROUND_COUNT: usize = 100;
 /// From this round on, a job selects its segments by their packs. Moved rows then make it stale
 /// instead of escaping it, so it eventually gets exclusive admission.
 const FIRST_PACK_SELECTION_ROUND: usize = 2;
-/// The rewrite, the load and the optimization of a job take similar times. See journal/search-cold-start.md.
-const JOB_STAGE_COUNT: usize = 3;
+/// A job's rewrite, load and optimization take similar times, and jobs reach the nodes unevenly.
+const JOBS_PER_NODE: usize = 4;
 
 /// What one compaction rewrites.
 struct Targets {
@@ -126,12 +126,12 @@ impl TableWriter {
         self.merge_index_files(table, false).await
     }
 
-    /// A job occupies one worker, and then waits for the search nodes that load and index its output.
-    /// Both limit their own work, so further jobs only keep them from idling.
+    /// A job occupies one worker, and then one node of each search group, which loads and indexes its
+    /// output. Both limit their own work, so further jobs only keep them from idling.
     fn count_concurrent_jobs(&self) -> usize {
-        let search_node_count =
-            self.context.membership.get_nodes().iter().filter(|node| node.roles.search).count();
-        (JOB_STAGE_COUNT * search_node_count.min(self.list_rewriters().len())).max(1)
+        let node_count =
+            self.context.preloader.count_group_nodes().min(self.list_rewriters().len());
+        (JOBS_PER_NODE * node_count).max(1)
     }
 
     /// Returns when the segments that `policy` selects in the head are no longer in it.

@@ -114,6 +114,13 @@ impl Policy {
     }
 }
 
+impl SegmentRef {
+    /// Returns whether the segment is too large for compaction to merge it, unless rows are deleted.
+    pub fn is_full(&self) -> bool {
+        get_size_tier(&SegmentEntry::new(*self)) == FULL_TIER
+    }
+}
+
 impl SegmentEntry {
     /// Returns the segment with the size that it has once automatic compaction has run.
     pub fn estimate_compacted_segment(&self) -> SegmentRef {

@@ -72,7 +72,7 @@ enum Allocation {
 
 pub(crate) struct Entry {
     load: SegmentLoad,
-    source: TableSegment,
+    pub source: TableSegment,
     /// Cancelled once a request or a commit waits for the load.
     promotion: CancellationToken,
     allocation: Allocation,

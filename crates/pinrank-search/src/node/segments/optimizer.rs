@@ -1,11 +1,10 @@
 //! Optimizes the indexes of loaded segments in the background: once after a load, and again when their
 //! queries have changed. See journal/search-cold-start.md.
 
-use std::cmp::Reverse;
-use std::slice;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -21,9 +20,11 @@ const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
 /// docs/sizing.md covers vectors of this size plus 9/32 of the budget, so all of them from 512 MiB on.
 const BASE_OPTIMIZED_VECTOR_BYTES: usize = 48 << 20;
 const REFIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that admits one background task refits this many segments between two steps of compactions.
-/// So full segments get most of its time, and small ones, which gain more from a merge, little.
-const REFIT_BATCH_SEGMENT_COUNT: usize = 6;
+/// At most this many refits of full segments wait or run, and so precede a step of a compaction. They gain
+/// about four times as much for their time as that does.
+const REFIT_WINDOW: u32 = 24;
+/// A smaller segment counts as this many in the window, because its merge gains as much as its refit.
+const SMALL_REFIT_WEIGHT: u32 = 6;
 
 /// The limits on the memory of optimizations.
 pub(crate) struct OptimizerLimits {
@@ -54,82 +55,67 @@ impl OptimizerLimits {
     }
 }
 
-/// Segments that one background task optimizes in turn.
-struct OptimizationBatch {
-    /// Weak references let the cache evict the segments meanwhile.
-    segments: Vec<Weak<LoadedSegment>>,
-    max_row_bytes: usize,
-}
-
-impl OptimizationBatch {
-    fn new(segments: &[Arc<LoadedSegment>]) -> Self {
-        let max_row_bytes = segments.iter().map(|segment| segment.row_bytes).max().unwrap_or(0);
-        Self { segments: segments.iter().map(Arc::downgrade).collect(), max_row_bytes }
-    }
-}
-
 impl SegmentLoader {
     /// Optimizes the index of a new `segment` in the background, if it needs that.
     pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
         if self.optimizer_limits.claim_segment(segment) {
-            tokio::spawn(self.start_batch(OptimizationBatch::new(slice::from_ref(segment))));
+            tokio::spawn(self.optimize_segment(segment));
         }
     }
 
-    /// The result completes when `batch` has its permits and is running.
-    fn start_batch(&self, batch: OptimizationBatch) -> impl Future<Output = ()> + use<> {
-        let OptimizationBatch { segments, max_row_bytes, .. } = batch;
+    /// The result waits for its permits, and optimizes `segment`, which the caller has claimed.
+    fn optimize_segment(&self, segment: &Arc<LoadedSegment>) -> impl Future<Output = ()> + use<> {
         let (limits, budget) = (&self.optimizer_limits, self.background_budget.clone());
-        let task_permit = limits.permits.clone().acquire_owned();
+        let (task_permit, row_bytes) =
+            (limits.permits.clone().acquire_owned(), segment.row_bytes as u64);
         let memory_permits =
-            self.acquire_background_memory(u64::from(limits.excludes_loads) * max_row_bytes as u64);
-        let preparation = self.prepare_memory(max_row_bytes as u64);
+            self.acquire_background_memory(u64::from(limits.excludes_loads) * row_bytes);
+        // A weak reference lets the cache evict the segment meanwhile.
+        let (segment, preparation) = (Arc::downgrade(segment), self.prepare_memory(row_bytes));
         async move {
-            let permits = (task_permit.await, memory_permits.await, budget.acquire_permit().await);
-            tokio::spawn(async move {
-                preparation.await;
-                for segment in segments.iter().filter_map(Weak::upgrade) {
-                    optimize_segment(segment).await;
-                }
-                drop(permits);
-            });
+            let _permits = (task_permit.await, memory_permits.await, budget.acquire_permit().await);
+            preparation.await;
+            let Some(segment) = segment.upgrade() else { return };
+            let (_timer, optimized) =
+                (metrics::OPTIMIZATION_SECONDS.start_timer(), segment.clone());
+            if let Err(error) = run_at_low_priority(move || optimized.optimize_index()).await {
+                tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
+            }
+            segment.is_optimizing.send_replace(false);
         }
     }
 }
 
 impl SegmentCache {
-    /// Refits the indexes whose queries have changed or been erased. Only one batch waits at a time, so
-    /// a load or a first optimization, for which compaction waits, follows at most one. Never returns.
+    /// Refits the indexes whose queries have changed or been erased. Never returns.
     pub async fn run_refits(self: Arc<Self>) {
+        let window = Arc::new(Semaphore::new(REFIT_WINDOW as usize));
         loop {
             sleep(REFIT_POLL_INTERVAL).await;
-            for batch in self.claim_outdated_segments() {
-                self.loader.start_batch(batch).await;
+            for (segment, weight) in self.claim_outdated_segments() {
+                let permit = window.clone().acquire_many_owned(weight).await;
+                if let Some(segment) = segment.upgrade() {
+                    tokio::spawn(self.loader.optimize_segment(&segment).map(|()| drop(permit)));
+                }
             }
         }
     }
 
-    /// The largest segments are first, because compaction replaces the others sooner.
-    fn claim_outdated_segments(&self) -> Vec<OptimizationBatch> {
-        let mut segments = {
-            let state = self.state.lock();
-            let entries = state.entries.values().filter(|entry| !entry.is_overflow());
+    /// Returns them with their weights in the window, the full ones first.
+    fn claim_outdated_segments(&self) -> Vec<(Weak<LoadedSegment>, u32)> {
+        let state = self.state.lock();
+        let claim_entry = |entry: &Entry| {
+            let segment = entry.get_loaded().filter(|_| !entry.is_overflow())?;
             // An erasure waits for all indexes that were fitted to queries.
-            let is_needed = |segment: &&Arc<LoadedSegment>| {
-                state.owned.contains_key(&segment.id) || segment.get_index().is_fitted_to_queries()
-            };
-            Vec::from_iter(entries.filter_map(Entry::get_loaded).filter(is_needed).cloned())
+            let is_needed =
+                state.owned.contains_key(&segment.id) || segment.get_index().is_fitted_to_queries();
+            (is_needed && self.loader.optimizer_limits.claim_segment(segment)).then(|| {
+                let weight = if entry.source.segment.is_full() { 1 } else { SMALL_REFIT_WEIGHT };
+                (Arc::downgrade(segment), weight)
+            })
         };
-        segments.retain(|segment| self.loader.optimizer_limits.claim_segment(segment));
-        segments.sort_by_key(|segment| Reverse(segment.row_count()));
-        segments.chunks(REFIT_BATCH_SEGMENT_COUNT).map(OptimizationBatch::new).collect()
+        let mut segments = Vec::from_iter(state.entries.values().filter_map(claim_entry));
+        segments.sort_by_key(|&(_, weight)| weight);
+        segments
     }
-}
-
-async fn optimize_segment(segment: Arc<LoadedSegment>) {
-    let (_timer, optimized) = (metrics::OPTIMIZATION_SECONDS.start_timer(), segment.clone());
-    if let Err(error) = run_at_low_priority(move || optimized.optimize_index()).await {
-        tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
-    }
-    segment.is_optimizing.send_replace(false);
 }

@@ -10,7 +10,7 @@ const ROW_COUNT: usize = 8192;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn first_optimization_does_not_wait_for_all_refits() {
-    const SEGMENT_COUNT: usize = 16;
+    const SEGMENT_COUNT: usize = 12;
     let mut cluster = TestCluster::start().await;
     let node = &cluster.add_nodes(1, None).await[0].search;
     let has_counts = |loaded_count, optimizing_count| {
