@@ -37,5 +37,4 @@ At 8,000 segments with small bitmaps (`measure_six_million_packs`, one run), a c
 ## Costs that remain
 
 - Retained versions keep their log records in the catalog: 36,000 for an hour at 10 commits a second.
-- Each collection that moves the floor writes a whole checkpoint, deletion bitmaps included. With 1%
-  of 2 billion rows deleted, that would be about 40 MB (estimated, not measured).
+- Each collection that moved the floor wrote a whole checkpoint. [They now share a base](checkpoint-deltas.md).

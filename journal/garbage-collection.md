@@ -51,6 +51,17 @@ Each of these planted bugs fails the simulation at seed 0:
 | Packs shared with older segments are ignored | A protected file was deleted |
 | Collector steps do not compare their revision | A protected file is not listed as live |
 
+## Idle tables
+
+Each table was collected every 30 s, and listed in each round of the storage controller. 1,500 idle tables cost 500 catalog calls a second.
+
+| Option (only the last was built) | Assessment |
+| --- | --- |
+| Collect only after a commit | A deleted tag, an expired lease or a shorter retention makes garbage without one |
+| Watch `tables/` | No calls at all, but every commit goes to every coordinator once more, and a missed event would make the controller delete live files |
+| 128 comparisons in one transaction | They miss deletions, and a second etcd member does not confirm them |
+| **Read each table's keys without values, 42 tables in a call** | Chosen. The key count and the highest revision change with every put and deletion, and the reads are confirmed |
+
 ## What a report counts
 
 `collect_garbage` counted the files for which that call wrote tombstones, so it reported 0 whenever the background

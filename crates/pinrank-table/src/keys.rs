@@ -75,6 +75,18 @@ impl TableKeys {
         format!("tables/{}/", self.0)
     }
 
+    /// All those keys but the log and the import records, which are many. A change of those that
+    /// concerns files also changes the head or the collector's key.
+    pub fn list_metadata_ranges(self) -> [KeyRange; 3] {
+        let [table, log, imports] = ["", "history/log/", "import"]
+            .map(|suffix| KeyRange::prefix(self.table_prefix() + suffix));
+        [
+            KeyRange::new(table.start, log.start),
+            KeyRange::new(log.end, imports.start),
+            KeyRange::new(imports.end, table.end),
+        ]
+    }
+
     /// The prefix of the state and the log, which one watch follows.
     pub fn history_prefix(self) -> String {
         self.table_prefix() + "history/"

@@ -1,13 +1,15 @@
 //! The retention rule, which decides the versions that are readable without a lease or a tag.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use pinrank_catalog::{ClusterClock, KeyValue};
 use pinrank_core::api::{RestoreInfo, Retention, VersionInfo};
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, SnapshotId, TableId};
 
 use crate::keys::{TableKeys, parse_key_suffix};
-use crate::log::{LogRecord, TableLog, TableState, VersionRecord};
-use crate::{TableSelector, Tables};
+use crate::log::{LogRecord, TableLog, TableState};
+use crate::{TableSelector, Tables, VersionSummary};
 
 pub(crate) fn validate_retention(retention: Retention) -> Result<()> {
     if retention.versions == 0 {
@@ -57,11 +59,12 @@ impl Tables {
         let is_readable =
             |version: u64| version >= first_version || held_versions.contains(&version);
         let trimmed = view.checkpoints.range(..=view.collector.base_version);
-        let mut versions: Vec<_> = trimmed.map(|(_, record)| describe_version(record)).collect();
+        let mut versions: Vec<_> =
+            trimmed.map(|(_, record)| describe_version(record.id, &record.summary)).collect();
         let logged_versions = view.collector.base_version + 1..=view.head_version;
         let mut records = log.read_records(logged_versions, Some(view.revision));
         while let Some(record) = records.try_next().await? {
-            versions.push(describe_version(&record));
+            versions.push(describe_version(record.id, &record.summary));
         }
         versions.retain(|info| is_readable(info.version));
         Ok(versions)
@@ -108,6 +111,24 @@ impl Tables {
         Ok(!self.clock().has_reached(summary.cluster_time_ms.saturating_add(retention_ms)).await?)
     }
 
+    /// Returns how long it takes until time alone can expire the floor of `state`, if it can.
+    pub(crate) async fn find_expiry_delay(
+        &self,
+        log: &TableLog,
+        state: &TableState,
+        head_version: u64,
+    ) -> Result<Option<Duration>> {
+        let Retention { versions, seconds } = state.retention;
+        if head_version.saturating_sub(state.floor) < versions {
+            return Ok(None);
+        }
+        let successor = self.catalog().get(&log.keys.log_key(state.floor + 1)).await?;
+        let successor = successor.map(|entry| entry.decode::<LogRecord>()).transpose()?;
+        let commit_time_ms = successor.map_or(0, |record| record.summary.cluster_time_ms);
+        let age_ms = self.clock().now_ms().saturating_sub(commit_time_ms);
+        Ok(Some(Duration::from_secs(seconds).saturating_sub(Duration::from_millis(age_ms))))
+    }
+
     /// Finds the oldest version that the rule retains, by binary search.
     pub(crate) async fn find_first_retained_version(
         &self,
@@ -130,12 +151,12 @@ impl Tables {
     }
 }
 
-fn describe_version<T>(record: &VersionRecord<T>) -> VersionInfo {
-    let committed_at = chrono::DateTime::from_timestamp_millis(record.summary.unix_time_ms);
+fn describe_version(id: SnapshotId, summary: &VersionSummary) -> VersionInfo {
+    let committed_at = chrono::DateTime::from_timestamp_millis(summary.unix_time_ms);
     VersionInfo {
-        version: record.id.version,
-        commit_id: record.id.commit_id,
+        version: id.version,
+        commit_id: id.commit_id,
         committed_at: committed_at.unwrap_or_default(),
-        row_count: record.summary.row_count,
+        row_count: summary.row_count,
     }
 }

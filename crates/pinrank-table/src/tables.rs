@@ -44,6 +44,8 @@ pub(crate) struct TablesInner {
     clock: ClusterClock,
     shutdown: CancellationToken,
     pub idle_timeout: Duration,
+    /// Whether the node has only the fetch role.
+    pub is_worker: bool,
     pub patch_files: PatchFiles,
     pub blocklist_files: BlocklistFileCache,
     upload_budget: UploadBudget,
@@ -67,20 +69,15 @@ impl Drop for TablesInner {
 impl Tables {
     /// Creates the entry point, without I/O.
     pub fn new(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
-        Self::with_idle_timeout(catalog, storage, clock, IDLE_TIMEOUT)
+        Self::with_role(catalog, storage, clock, false)
     }
 
     /// Like [`Self::new`], for a node with only the fetch role, which uses a table for one job at a time.
     pub fn for_worker(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
-        Self::with_idle_timeout(catalog, storage, clock, WORKER_IDLE_TIMEOUT)
+        Self::with_role(catalog, storage, clock, true)
     }
 
-    fn with_idle_timeout(
-        catalog: Catalog,
-        storage: Storage,
-        clock: ClusterClock,
-        idle_timeout: Duration,
-    ) -> Self {
+    fn with_role(catalog: Catalog, storage: Storage, clock: ClusterClock, is_worker: bool) -> Self {
         let inner = TablesInner {
             reader: SharedReader::new(catalog.clone()),
             patch_files: PatchFiles::new(storage.clone()),
@@ -90,7 +87,8 @@ impl Tables {
             storage,
             clock,
             shutdown: CancellationToken::new(),
-            idle_timeout,
+            idle_timeout: if is_worker { WORKER_IDLE_TIMEOUT } else { IDLE_TIMEOUT },
+            is_worker,
             open_tables: OpenTables::default(),
             range_leases: RangeLeases::default(),
             lease_cache: LeaseCache::new(),

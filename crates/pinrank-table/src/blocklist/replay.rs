@@ -37,7 +37,7 @@ impl Replay {
         let base_version = view.collector.base_version;
         let (mut start_version, mut error) = (None, create_collected_error());
         for (&version, record) in view.checkpoints.range(base_version..).rev() {
-            match record.payload.read(&log.storage).await {
+            match record.read_header(&log.storage).await {
                 Ok(snapshot) => {
                     let Blocklist { file, ref changes, last_version, .. } = *snapshot.blocklist;
                     let changes = changes.clone();

@@ -98,7 +98,7 @@ impl TableWriter {
         let upload = tables.storage().begin_upload().await?;
         let upload = upload.with_reference_grant(self.reference_grant.clone());
         let pin = self.pin_written_table(&write).await.map_err(convert_unfenced_error)?;
-        let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
+        let (table_id, schema) = (pin.table_id, pin.schema.clone());
         let key = RequestKey::new(table_id, &request_id);
         if let Some(record) = key.read_record(tables.catalog()).await? {
             drop(pin);
@@ -116,7 +116,7 @@ impl TableWriter {
             let outcome = record.acknowledge_repeat(self, add_parameters(rows)).await;
             return key.make_refusal_final(tables, outcome).await;
         }
-        let blocklist = tables.load_blocklist(&pin.snapshot().blocklist).await?;
+        let blocklist = tables.load_blocklist(&pin.blocklist).await?;
         drop(pin);
         let batches = open_batches(schema.clone());
         let mut reader =

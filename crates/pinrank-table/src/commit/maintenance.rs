@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use pinrank_core::{Result, TableId};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableWriter;
 use super::idempotency::fingerprint_keys::KEY_REFRESH_INTERVAL;
 use super::idempotency::request_log::delete_expired_records;
 use crate::compaction::{PackScan, Policy};
+use crate::gc::TableStamp;
 
 /// The least time between two runs of any task.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// Leases and retention periods end without a commit, so an unchanged table is collected too.
-/// Each collection that raises the floor writes a checkpoint.
+/// The least time between two collections of a table. Each that raises the floor writes a checkpoint.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
@@ -29,6 +29,7 @@ const CLUSTER_TASKS_ID: TableId = TableId([0; 16]);
 /// A table that this node maintains.
 struct MaintainedTable {
     head_version: watch::Sender<u64>,
+    stamp: watch::Sender<TableStamp>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -84,6 +85,7 @@ impl TableWriter {
     /// all of them whether their table has changed.
     async fn supervise_tables(&self) {
         let mut maintained: HashMap<TableId, MaintainedTable> = HashMap::new();
+        let mut stamp_time = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
             self.recent_segments.evict_old_segments();
@@ -112,12 +114,27 @@ impl TableWriter {
                 });
                 maintained.insert(head.table_id, table);
             }
+            if stamp_time.elapsed() >= COLLECTION_INTERVAL {
+                stamp_time = Instant::now();
+                log_failure("finding changed tables", None, self.send_stamps(&maintained).await);
+            }
         }
+    }
+
+    /// Leases, tags and settings change without a commit, and can make files garbage.
+    async fn send_stamps(&self, maintained: &HashMap<TableId, MaintainedTable>) -> Result<()> {
+        let table_ids = Vec::from_iter(maintained.keys().copied());
+        for (id, stamp) in table_ids.iter().zip(self.context.tables.read_stamps(&table_ids).await?)
+        {
+            maintained[id].stamp.send_replace(stamp);
+        }
+        Ok(())
     }
 
     /// The tasks are concurrent, so that a long rewrite does not let small segments accumulate.
     fn start_table_maintenance(&self, name: String) -> MaintainedTable {
         let (head_version, changes) = watch::channel(0);
+        let (stamp, stamps) = watch::channel(TableStamp::default());
         let writer = self.clone();
         let task = tokio::spawn(async move {
             tokio::join!(
@@ -126,10 +143,10 @@ impl TableWriter {
                 writer.repeat_pack_compaction(&name, changes.clone()),
                 writer.repeat_metadata_compaction(&name, changes.clone()),
                 writer.repeat_checkpoints(&name, changes),
-                writer.repeat_collection(&name),
+                writer.repeat_collection(&name, stamps),
             );
         });
-        MaintainedTable { head_version, _task: AbortOnDropHandle::new(task) }
+        MaintainedTable { head_version, stamp, _task: AbortOnDropHandle::new(task) }
     }
 
     async fn repeat_compaction(
@@ -184,14 +201,17 @@ impl TableWriter {
         }
     }
 
-    async fn repeat_collection(&self, name: &str) {
-        loop {
-            sleep(COLLECTION_INTERVAL).await;
-            log_failure(
-                "garbage collection",
-                Some(name),
-                self.context.tables.run_collection(name).await,
-            );
+    async fn repeat_collection(&self, name: &str, mut stamps: watch::Receiver<TableStamp>) {
+        let (mut collected_stamp, mut due_time) = (None, None);
+        while stamps.changed().await.is_ok() {
+            let stamp = Some(*stamps.borrow_and_update());
+            if stamp == collected_stamp && due_time.is_none_or(|time| Instant::now() < time) {
+                continue;
+            }
+            let outcome = self.context.tables.collect_in_background(name.into()).await;
+            let delay = log_failure("garbage collection", Some(name), outcome);
+            collected_stamp = delay.and(stamp);
+            due_time = delay.flatten().and_then(|delay| Instant::now().checked_add(delay));
         }
     }
 }

@@ -26,7 +26,8 @@ use super::validation::parse_assignments;
 use super::write_lock::{SharedValues, TableAdmission};
 use super::{Mutation, Preloader, RowSource};
 use crate::fingerprint::Fingerprint;
-use crate::{Pin, SnapshotSelector, TableSelector, Tables};
+use crate::snapshot::PinnedHeader;
+use crate::{SnapshotSelector, TableSelector, Tables};
 
 /// Bounds the memory of updates and compactions: each rewrite holds its output segment.
 const MAX_LARGE_REWRITES: usize = 2;
@@ -230,10 +231,9 @@ impl TableWriter {
         Ok(acknowledgment)
     }
 
-    /// Pins the newest version of the table that `write` names.
-    pub(super) async fn pin_written_table(&self, write: &WriteRows) -> Result<Pin> {
-        let table = TableSelector { name: &write.table, table_id: get_expected_table_id(write)? };
-        self.context.tables.pin_selected_table(table, SnapshotSelector::Latest).await
+    /// Pins the schema and the bars of the table that `write` names.
+    pub(super) async fn pin_written_table(&self, write: &WriteRows) -> Result<PinnedHeader> {
+        self.context.tables.pin_header(select_written_table(write)?).await
     }
 
     /// Executes a dry run of a delete, or of an update to `values_json`.
@@ -243,7 +243,8 @@ impl TableWriter {
         selection: Selection,
         values_json: Option<&str>,
     ) -> Result<Acknowledgment> {
-        let pin = self.pin_written_table(&write).await?;
+        let table = select_written_table(&write)?;
+        let pin = self.context.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
         let snapshot = pin.snapshot();
         values_json.map(|json| parse_assignments(json, &snapshot.schema)).transpose()?;
         let request = Arc::new(WriteRequest {
@@ -276,6 +277,10 @@ fn get_expected_table_id(write: &WriteRows) -> Result<Option<TableId>> {
         ));
     }
     Ok(write.table_id)
+}
+
+fn select_written_table(write: &WriteRows) -> Result<TableSelector<'_>> {
+    Ok(TableSelector { name: &write.table, table_id: get_expected_table_id(write)? })
 }
 
 /// Adds the parameters that every write has.

@@ -17,21 +17,28 @@ pub(super) struct References {
     pub segments: Vec<SegmentRef>,
     /// The patch, key, bar and index files that it names. They reference no other file.
     pub auxiliary_files: HashSet<FileRef>,
-    /// Why `payload_file` cannot be read. The lists are then empty, and the next refresh retries.
-    pub read_error: Option<Error>,
+    /// The file that cannot be read, and why. The lists are then empty, and the next refresh retries.
+    pub read_error: Option<(FileRef, Error)>,
 }
+
+/// [`References::segments`] and [`References::auxiliary_files`].
+type FileLists = (Vec<SegmentRef>, HashSet<FileRef>);
 
 impl References {
     fn new(
         payload_file: Option<FileRef>,
-        lists: Result<(Vec<SegmentRef>, HashSet<FileRef>)>,
+        lists: Result<FileLists, (Option<FileRef>, Error)>,
     ) -> Result<Self> {
         let ((segments, auxiliary_files), read_error) = match lists {
             Ok(lists) => (lists, None),
-            Err(error) if payload_file.is_none() => return Err(error),
-            Err(error) => (Default::default(), Some(error)),
+            Err((None, error)) => return Err(error),
+            Err((Some(file), error)) => (Default::default(), Some((file, error))),
         };
         Ok(Self { payload_file, segments, auxiliary_files, read_error })
+    }
+
+    pub fn get_error(&self) -> Option<Error> {
+        self.read_error.as_ref().map(|(_, error)| error.clone())
     }
 }
 
@@ -63,6 +70,7 @@ impl Inventory {
             let version = record.id.version;
             if needs_read(self.records.get(&version)) {
                 let entry = record.payload.read(&log.storage).await;
+                let entry = entry.map_err(|error| (record.payload.get_file(), error));
                 let lists = entry.map(|entry| {
                     (entry.added_segments.clone(), entry.list_auxiliary_files().collect())
                 });
@@ -84,7 +92,7 @@ impl Inventory {
         });
         for (&version, record) in view.checkpoints.range(..=max_checkpoint_version) {
             if needs_read(self.checkpoints.get(&version)) {
-                let snapshot = record.payload.read(&log.storage).await;
+                let snapshot = record.read_outline(&log.storage).await;
                 let lists = snapshot.map(|snapshot| {
                     (snapshot.list_segments(), snapshot.list_auxiliary_files().collect())
                 });

@@ -10,19 +10,23 @@ use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableI
 use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
+use super::stamps::TableStamp;
 use super::view::TableView;
 use crate::commit::list_fingerprint_key_files;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
-use crate::log::TableLog;
+use crate::log::{CheckpointRecord, TableLog};
 use crate::segment::read_pack_lists;
 use crate::{Segment, SegmentRef, Tables};
 
-/// What earlier listings read, so that a listing reads only new log records and pack lists.
+/// What earlier listings read, so that a listing reads only changed tables, and only their new
+/// log records and pack lists.
 #[derive(Default)]
 pub(crate) struct LiveFileCache(HashMap<TableId, TableFiles>);
 
 #[derive(Default)]
 struct TableFiles {
+    /// The last complete listing, with the stamp from before it.
+    last_listing: Option<(TableStamp, Vec<Arc<[FileRef]>>)>,
     inventory: Inventory,
     pack_lists: HashMap<FileId, (SegmentRef, Arc<[FileRef]>)>,
 }
@@ -71,10 +75,18 @@ impl LiveFileCache {
         let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
         self.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
         let mut all_files = LiveFileListing::default();
-        for table_id in table_ids {
+        for (&table_id, stamp) in table_ids.iter().zip(tables.read_stamps(&table_ids).await?) {
             let table = self.0.entry(table_id).or_default();
+            if let Some((_, lists)) = table.last_listing.as_ref().filter(|last| last.0 == stamp) {
+                all_files.file_lists.extend_from_slice(lists);
+                continue;
+            }
+            let first_index = all_files.file_lists.len();
             let listing = table.list_files(&tables.open_log(table_id), includes_packs).await?;
             all_files.file_lists.extend(listing.file_lists);
+            let lists = &all_files.file_lists[first_index..];
+            table.last_listing =
+                listing.unreadable_files.is_empty().then(|| (stamp, lists.to_vec()));
             all_files.unreadable_files.extend(listing.unreadable_files);
             all_files.may_omit_segments |= listing.may_omit_segments;
         }
@@ -128,7 +140,7 @@ impl TableFiles {
             error: error.to_string(),
         };
         let mut unreadable_files = Vec::from_iter(references.iter().filter_map(|source| {
-            Some(describe_failure(source.payload_file?, source.read_error.clone()?))
+            source.read_error.clone().map(|(file, error)| describe_failure(file, error))
         }));
         let may_omit_segments = !unreadable_files.is_empty();
 
@@ -153,6 +165,7 @@ impl TableFiles {
             .chain(collect_auxiliary_files(&references))
             .chain(records.values().filter_map(|record| record.payload_file))
             .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
+            .chain(view.checkpoints.values().flat_map(CheckpointRecord::list_base_files))
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
         let packs = self.pack_lists.values().map(|(_, packs)| packs.clone());
         Ok(LiveFileListing {

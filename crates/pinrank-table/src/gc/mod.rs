@@ -11,6 +11,7 @@ mod inventory;
 mod live_files;
 mod packs;
 mod plan;
+mod stamps;
 mod sweep;
 mod totals;
 mod unmarked_erasures;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::live_files::LiveFileCache;
 use self::plan::Planner;
+pub(crate) use self::stamps::TableStamp;
 use self::totals::DeletionTotals;
 pub(crate) use self::unmarked_erasures::UnmarkedErasures;
 use self::view::TableView;
@@ -62,27 +64,37 @@ impl Tables {
         &self,
         table: impl Into<TableSelector<'_>>,
     ) -> Result<GarbageReport> {
-        let (log, mut blockers) = self.run_collection(table).await?;
+        let (log, view, floor) = self.run_collection(table.into()).await?;
+        let mut blockers = list_blockers(&log, &view, floor).await?;
         blockers.extend(self.storage().list_deletion_blockers(Revision::MAX).await?);
         let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
         Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
     }
 
-    /// Collects `table` without a report, and returns its log and the table's blockers.
-    pub(crate) async fn run_collection(
+    /// Collects `table` without a report. Returns the time after which another collection can have an
+    /// effect although the table's [stamp](TableStamp) is the same, if there is such a time.
+    pub(crate) async fn collect_in_background(
         &self,
-        table: impl Into<TableSelector<'_>>,
-    ) -> Result<(TableLog, Vec<String>)> {
-        let table = table.into();
+        table: TableSelector<'_>,
+    ) -> Result<Option<Duration>> {
+        let (log, view, _) = self.run_collection(table).await?;
+        // Each collection also updates the age of the oldest lease.
+        if view.holds.iter().any(|hold| hold.get_terms().is_some()) {
+            return Ok(Some(Duration::ZERO));
+        }
+        self.find_expiry_delay(&log, &view.state, view.head_version).await
+    }
+
+    /// Returns the log of `table`, the last view and the floor.
+    async fn run_collection(&self, table: TableSelector<'_>) -> Result<(TableLog, TableView, u64)> {
         let head = self.read_selected_head(table).await?;
         let log = self.open_log(head.table_id);
         let (view, floor) = self.expire_versions(&log, head.version, 0).await?;
-        let blockers = list_blockers(&log, &view, floor).await?;
         let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
         let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
         metrics::OLDEST_LEASE_AGE.with_label_values(&[table.name]).set(oldest_age as i64);
         self.storage().apply_tombstones().await?;
-        Ok((log, blockers))
+        Ok((log, view, floor))
     }
 
     /// Describes a lease, a tag or a retention rule that may keep files which a commit replaces.

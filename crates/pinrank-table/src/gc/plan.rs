@@ -1,22 +1,26 @@
 //! Decides, from one view of a table, which files, checkpoints and log records are garbage.
 
+use std::collections::HashSet;
+
 use pinrank_core::{Error, FileRef, Result};
 
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::packs::{DeadPacks, find_dead_packs};
 use super::view::TableView;
 use crate::Tables;
-use crate::log::TableLog;
+use crate::log::{CheckpointRecord, TableLog};
 
 /// Deleting a checkpoint is one of a transaction's 128 operations. The rest wait for the next plan.
 const MAX_DELETED_CHECKPOINTS: usize = 100;
 
-/// Garbage that stays garbage, however late the plan is committed.
+/// Garbage that stays garbage, however late the plan is committed, except as `deletes_base` says.
 pub(super) struct GarbagePlan {
     /// The version up to which the log can be trimmed.
     pub base_version: u64,
     pub checkpoint_versions: Vec<u64>,
     pub files: Vec<FileRef>,
+    /// Whether `files` has a checkpoint's base, which a checkpoint after the view could share.
+    pub deletes_base: bool,
     /// The error of an unreadable file. `files` then lacks some garbage, which becomes orphaned.
     pub read_error: Option<Error>,
 }
@@ -53,7 +57,7 @@ impl Planner {
             if version <= base_version { &mut dead } else { &mut live }.push(references);
         }
         // An unreadable live checkpoint or log entry may reference any of the dead segments.
-        if let Some(error) = live.iter().find_map(|source| source.read_error.clone()) {
+        if let Some(error) = live.iter().find_map(|source| source.get_error()) {
             return Err(error);
         }
         let live_segments = collect_segments(&live).await;
@@ -65,6 +69,15 @@ impl Planner {
         files.extend(dead_segments.iter().filter_map(|segment| segment.pack_list));
         files.extend(&collect_auxiliary_files(&dead) - &collect_auxiliary_files(&live));
 
+        let list_base_files = |is_dead| -> HashSet<_> {
+            let records = (view.checkpoints.values())
+                .filter(|record| checkpoint_versions.contains(&record.id.version) == is_dead);
+            records.flat_map(CheckpointRecord::list_base_files).collect()
+        };
+        let base_files = &list_base_files(true) - &list_base_files(false);
+        let deletes_base = !base_files.is_empty();
+        files.extend(base_files);
+
         // A commit that removes a segment usually adds the one that takes over its packs.
         let added = records.range(..=base_version).flat_map(|(_, source)| &source.segments);
         let successors = Vec::from_iter(
@@ -74,9 +87,8 @@ impl Planner {
         let DeadPacks { packs, read_error } =
             find_dead_packs(tables, dead_segments, successors, live_segments).await;
         files.extend(packs);
-        let read_error =
-            read_error.or_else(|| dead.iter().find_map(|source| source.read_error.clone()));
-        Ok(Some(GarbagePlan { base_version, checkpoint_versions, files, read_error }))
+        let read_error = read_error.or_else(|| dead.iter().find_map(|source| source.get_error()));
+        Ok(Some(GarbagePlan { base_version, checkpoint_versions, files, deletes_base, read_error }))
     }
 }
 

@@ -3,7 +3,7 @@
 //! The list of dead files is stored before the first tombstone. A new plan could not recompute it
 //! after a crash, because the pack lists that it was computed from are among the deleted files.
 
-use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_catalog::{Compare, KeyRange, Operation, Revision, Transaction, encode_value};
 use pinrank_core::{Error, FileRef, Result};
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,11 @@ impl TableLog {
             plan.checkpoint_versions.iter().map(|&version| self.keys.checkpoint_key(version));
         let orphan_record = plan.read_error.map(|error| self.create_orphan_record(view, &error));
         let operations = keys.map(Operation::delete).chain(orphan_record).collect();
-        let transaction = self.create_step(&record, view.collector_revision, operations);
+        let mut transaction = self.create_step(&record, view.collector_revision, operations);
+        if plan.deletes_base {
+            let checkpoints = KeyRange::prefix(self.keys.checkpoint_prefix());
+            transaction.compares.push(Compare::unmodified_since(checkpoints, view.revision));
+        }
         upload.commit_with(&self.catalog, transaction).await
     }
 

@@ -54,11 +54,7 @@ impl TableLog {
         };
         let (head_version, checkpoints, holds, range_starts) = tokio::try_join!(
             self.read_head_version(&state, collector.base_version, revision),
-            self.list_values(
-                self.keys.checkpoint_prefix(),
-                revision,
-                KeyValue::decode::<CheckpointRecord>
-            ),
+            self.list_values(self.keys.checkpoint_prefix(), revision, CheckpointRecord::decode),
             self.list_values(self.keys.hold_prefix(), revision, KeyValue::decode),
             self.list_values(self.keys.range_lease_prefix(), revision, decode_first_version),
         )?;

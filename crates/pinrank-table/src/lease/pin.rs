@@ -143,6 +143,12 @@ impl Tables {
     }
 
     async fn pin_head(&self, name: &str) -> Result<Pin> {
+        let (head, registration) = self.register_head(name).await?;
+        self.load_identified_pin(name, head, Protection::Range(registration)).await
+    }
+
+    /// Protects the newest version of table `name`, without loading it.
+    pub(crate) async fn register_head(&self, name: &str) -> Result<(SnapshotId, Registration)> {
         let mut head = self.read_head(name).await?;
         let mut registration = self.register_pin(head.table_id, head.version).await?;
         // The range lease passed `head` during the read. `registration` stops it for the next one.
@@ -150,7 +156,7 @@ impl Tables {
             head = self.read_head(name).await?;
             registration = self.register_pin(head.table_id, head.version).await?;
         }
-        self.load_identified_pin(name, head, Protection::Range(registration)).await
+        Ok((head, registration))
     }
 
     async fn pin_version(&self, name: &str, version: u64) -> Result<Pin> {
@@ -249,20 +255,33 @@ impl Tables {
         table_id: TableId,
         version: u64,
     ) -> Result<()> {
-        let check_guard = || Box::pin(self.create_version_guard(table_id, version));
         match protection {
-            Protection::Range(registration) if registration.is_active() => Ok(()),
-            // The range lease may have ended, and the floor or another lease may have taken over.
-            Protection::Range(_) => match check_guard().await {
-                Err(error)
-                    if matches!(error.code, ErrorCode::SnapshotExpired | ErrorCode::NotFound) =>
-                {
-                    Err(Error::lease_lost(error.message).with_context("the node's lease ended"))
-                }
-                result => result.map(drop),
-            },
+            Protection::Range(registration) => {
+                self.confirm_registration(registration, table_id).await
+            }
             Protection::Lease { id, hold_key, .. } => self.check_hold(*id, hold_key).await,
-            Protection::OtherHolds => check_guard().await.map(drop),
+            Protection::OtherHolds => {
+                Box::pin(self.create_version_guard(table_id, version)).await.map(drop)
+            }
+        }
+    }
+
+    pub(crate) async fn confirm_registration(
+        &self,
+        registration: &Registration,
+        table_id: TableId,
+    ) -> Result<()> {
+        if registration.is_active() {
+            return Ok(());
+        }
+        // The range lease may have ended, and the floor or another lease may have taken over.
+        match Box::pin(self.create_version_guard(table_id, registration.version)).await {
+            Err(error)
+                if matches!(error.code, ErrorCode::SnapshotExpired | ErrorCode::NotFound) =>
+            {
+                Err(Error::lease_lost(error.message).with_context("the node's lease ended"))
+            }
+            result => result.map(drop),
         }
     }
 }

@@ -74,7 +74,7 @@ enum Suspension {
 }
 
 /// Keeps a range lease from advancing past `version`.
-pub(super) struct Registration {
+pub(crate) struct Registration {
     lease: Arc<RangeLease>,
     pub version: u64,
 }

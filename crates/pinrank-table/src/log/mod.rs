@@ -2,6 +2,7 @@
 
 mod append;
 mod checkpoint;
+mod checkpoint_delta;
 mod entry;
 mod format;
 mod payload;
@@ -17,29 +18,26 @@ use pinrank_storage::Storage;
 use serde::{Deserialize, Serialize};
 
 pub use self::append::{PreparedAppend, compare_head};
+pub(crate) use self::checkpoint::CheckpointRecord;
 pub use self::entry::{LogEntry, PatchEdit};
 pub use self::format::PayloadFormat;
 pub(crate) use self::payload::{MAX_INLINE_BYTES, Payload, PayloadUpload};
 pub(crate) use self::state::TableState;
+use crate::VersionSummary;
 use crate::keys::TableKeys;
-use crate::{Snapshot, VersionSummary};
 
 /// The number of log records in one catalog read: at most 16 MiB.
 const PAGE_RECORD_COUNT: u64 = 256;
 /// A read of at most this many current records usually has a query waiting for it.
 const MAX_URGENT_RECORD_COUNT: u64 = 16;
 
-/// A catalog value that describes one version.
+/// The catalog value of a commit.
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(bound = "")]
-pub(crate) struct VersionRecord<T> {
+pub(crate) struct LogRecord {
     pub id: SnapshotId,
     pub summary: VersionSummary,
-    pub payload: Payload<T>,
+    pub payload: Payload<LogEntry>,
 }
-
-pub(crate) type LogRecord = VersionRecord<LogEntry>;
-pub(crate) type CheckpointRecord = VersionRecord<Snapshot>;
 
 /// Uncached access to the stored history of one table.
 #[derive(Clone)]

@@ -38,13 +38,21 @@ impl<T: PayloadFormat> Payload<T> {
     pub async fn write(storage: &Storage, value: T) -> Result<(Self, PayloadUpload)> {
         let bytes =
             run_computation(!value.is_quick_to_encode(), move || Ok(value.encode())).await?;
-        let (location, upload) = if bytes.len() <= MAX_INLINE_BYTES {
-            (Location::Inline(bytes), None)
-        } else {
-            let upload = storage.begin_upload().await?.with_kind(UploadKind::Metadata);
-            (Location::File(upload.write_file(bytes).await?), Some(upload))
+        let mut upload = PayloadUpload(None);
+        Ok((Self::from_bytes(storage, bytes, &mut upload).await?, upload))
+    }
+
+    /// Stores an encoded `T`, in `upload` if it is large.
+    pub async fn from_bytes(
+        storage: &Storage,
+        bytes: Bytes,
+        upload: &mut PayloadUpload,
+    ) -> Result<Self> {
+        let location = match bytes.len() <= MAX_INLINE_BYTES {
+            true => Location::Inline(bytes),
+            false => Location::File(upload.begin(storage).await?.write_file(bytes).await?),
         };
-        Ok((Self { location, value_type: PhantomData }, PayloadUpload(upload)))
+        Ok(Self { location, value_type: PhantomData })
     }
 
     pub async fn read(&self, storage: &Storage) -> Result<T> {
@@ -66,6 +74,14 @@ impl<T: PayloadFormat> Payload<T> {
 }
 
 impl PayloadUpload {
+    /// Returns the upload, which begins with the first call.
+    pub async fn begin(&mut self, storage: &Storage) -> Result<&Upload> {
+        Ok(match &mut self.0 {
+            Some(upload) => upload,
+            none => none.insert(storage.begin_upload().await?.with_kind(UploadKind::Metadata)),
+        })
+    }
+
     pub fn create_ticket(&self) -> Option<UploadTicket> {
         self.0.as_ref().map(Upload::create_ticket)
     }

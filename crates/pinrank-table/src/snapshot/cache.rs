@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Snapshot;
+use super::loader::Load;
 use crate::log::{LogRecord, TableLog};
 use crate::metrics;
 
@@ -206,7 +207,8 @@ impl SnapshotCache {
             [versions.range(..version).next_back(), versions.range(version..).next()]
                 .map(|neighbor| neighbor.map(|(_, cached)| cached.snapshot.clone()))
         };
-        let mut snapshot = self.log.load_snapshot(version, older.as_deref()).await?;
+        let mut snapshot =
+            self.log.load_snapshot(version, Load::Snapshot(older.as_deref())).await?;
         let snapshot = run_blocking(move || {
             older.iter().chain(&newer).for_each(|neighbor| snapshot.share_entries(neighbor));
             Ok(Arc::new(snapshot))

@@ -12,6 +12,7 @@ use pinrank_core::{ErrorCode, Result, SnapshotId, TableId};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
+use super::loader::Load;
 use super::{Snapshot, SnapshotCache};
 use crate::keys::format_head_key;
 use crate::log::{LogRecord, TableLog, TableState};
@@ -125,7 +126,7 @@ impl Tables {
         let table_name = log.read_state().await?.0.name;
         let mut head_id = read_head(&log, &table_name).await?.0;
         let head = loop {
-            let error = match log.load_snapshot(head_id.version, None).await {
+            let error = match log.load_snapshot(head_id.version, Load::Snapshot(None)).await {
                 Ok(head) => break Arc::new(head),
                 Err(error) => error,
             };

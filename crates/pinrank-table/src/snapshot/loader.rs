@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId};
 
@@ -12,6 +12,15 @@ use crate::{LogEntry, VersionSummary};
 
 /// The number of log entries that are read concurrently and then applied together.
 const REPLAY_BATCH_LENGTH: usize = 32;
+
+/// Where a load starts, and what it builds.
+#[derive(Clone, Copy)]
+pub(super) enum Load<'a> {
+    /// The snapshot, from this older version if it is nearer than a checkpoint.
+    Snapshot(Option<&'a Snapshot>),
+    /// The snapshot without its segments.
+    Header,
+}
 
 impl TableLog {
     /// Returns the version that `record` creates from `base`.
@@ -25,18 +34,14 @@ impl TableLog {
         Ok(Snapshot { summary: record.summary, ..snapshot })
     }
 
-    /// Builds `version` from the nearest checkpoint, or from the older version `base` if that is
-    /// nearer. Only the result is materialized, not the versions in between.
-    pub(super) async fn load_snapshot(
-        &self,
-        version: u64,
-        base: Option<&Snapshot>,
-    ) -> Result<Snapshot> {
+    /// Builds `version` from the nearest checkpoint. Only the result is materialized, not the
+    /// versions in between.
+    pub(super) async fn load_snapshot(&self, version: u64, load: Load<'_>) -> Result<Snapshot> {
         let get_id =
             |checkpoint: &Option<CheckpointRecord>| checkpoint.as_ref().map(|record| record.id);
         let mut checkpoint = self.find_checkpoint(version).await?;
         loop {
-            let result = self.replay_log(version, base, checkpoint.as_ref()).await;
+            let result = self.replay_log(version, load, checkpoint.as_ref()).boxed().await;
             if result.is_ok() {
                 return result;
             }
@@ -51,20 +56,24 @@ impl TableLog {
     async fn replay_log(
         &self,
         version: u64,
-        base: Option<&Snapshot>,
+        load: Load<'_>,
         checkpoint: Option<&CheckpointRecord>,
     ) -> Result<Snapshot> {
-        let mut snapshot = match checkpoint {
-            Some(record) if base.is_none_or(|base| base.id.version < record.id.version) => {
-                Some(record.payload.read(&self.storage).await?)
+        let mut snapshot = match (load, checkpoint) {
+            (Load::Header, Some(record)) => Some(record.read_header(&self.storage).await?),
+            (Load::Header, None) => None,
+            (Load::Snapshot(base), Some(record))
+                if base.is_none_or(|base| base.id.version < record.id.version) =>
+            {
+                Some(record.read_snapshot(&self.storage).await?)
             }
-            _ => base.cloned(),
+            (Load::Snapshot(base), _) => base.cloned(),
         };
         let first_version = snapshot.as_ref().map_or(0, |snapshot| snapshot.id.version) + 1;
         let mut batches =
             self.read_records(first_version..=version, None).try_chunks(REPLAY_BATCH_LENGTH);
         while let Some(records) = batches.try_next().await.map_err(|failure| failure.1)? {
-            let reads = records.into_iter().map(|record| self.read_entry(record));
+            let reads = records.into_iter().map(|record| self.read_entry(record, load));
             let entries = futures::future::try_join_all(reads).await?;
             let table_id = self.table_id();
             snapshot = run_blocking(move || apply_entries(table_id, snapshot, entries)).await?;
@@ -72,8 +81,17 @@ impl TableLog {
         snapshot.ok_or_else(|| Error::not_found("version 0 does not exist: versions start at 1"))
     }
 
-    async fn read_entry(&self, record: LogRecord) -> Result<(LogEntry, VersionSummary)> {
-        Ok((record.payload.read(&self.storage).await?, record.summary))
+    async fn read_entry(
+        &self,
+        record: LogRecord,
+        load: Load<'_>,
+    ) -> Result<(LogEntry, VersionSummary)> {
+        let mut entry = record.payload.read(&self.storage).await?;
+        if let Load::Header = load {
+            let LogEntry { commit_id, schema, blocklist_edits, .. } = entry;
+            entry = LogEntry { commit_id, schema, blocklist_edits, ..LogEntry::new("") };
+        }
+        Ok((entry, record.summary))
     }
 }
 

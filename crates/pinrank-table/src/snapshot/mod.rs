@@ -2,6 +2,7 @@
 
 mod cache;
 mod follower;
+mod header;
 mod heads;
 mod loader;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cache::SnapshotCache;
 pub(crate) use self::follower::OpenTables;
+pub(crate) use self::header::PinnedHeader;
 pub use self::heads::HeadSnapshots;
 use crate::{Blocklist, DroppedBlobIndex, LogEntry, PatchEdit, PatchList, SegmentRef};
 
@@ -111,16 +113,7 @@ impl Snapshot {
             return Err(Error::internal("the first log entry of a table has no schema"));
         };
         let id = SnapshotId { table_id, version: 0, commit_id: entry.commit_id };
-        Self {
-            id,
-            schema,
-            segments: Vec::new(),
-            summary: VersionSummary::default(),
-            blocklist: Arc::default(),
-            value_key: None,
-            dropped_blobs: Arc::default(),
-        }
-        .into_next(entry)
+        Self::create_empty(id, schema).into_next(entry)
     }
 
     /// Returns the next version. An `entry` that does not fit this version is `INTERNAL`.
@@ -143,6 +136,35 @@ impl Snapshot {
             )));
         }
         Ok(self)
+    }
+
+    /// Returns the snapshot without its segments. It is no version of the table.
+    pub(crate) fn remove_segments(&self) -> Self {
+        let summary = VersionSummary { row_count: 0, segment_count: 0, ..self.summary.clone() };
+        Self { segments: Vec::new(), summary, ..self.clone() }
+    }
+
+    /// Returns a snapshot with only the ID, the schema and the sorted `segments`. It is no version of
+    /// the table.
+    pub(crate) fn select_segments(&self, segments: Vec<Arc<SegmentEntry>>) -> Self {
+        let summary = VersionSummary {
+            row_count: segments.iter().map(|entry| entry.count_live_rows()).sum(),
+            segment_count: segments.len() as u64,
+            ..VersionSummary::default()
+        };
+        Self { segments, summary, ..Self::create_empty(self.id, self.schema.clone()) }
+    }
+
+    fn create_empty(id: SnapshotId, schema: Arc<TableSchema>) -> Self {
+        Self {
+            id,
+            schema,
+            segments: Vec::new(),
+            summary: VersionSummary::default(),
+            blocklist: Arc::default(),
+            value_key: None,
+            dropped_blobs: Arc::default(),
+        }
     }
 
     /// Returns the entry of the segment whose file is `segment_id`.

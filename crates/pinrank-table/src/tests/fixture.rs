@@ -153,26 +153,39 @@ impl Draft {
         mut packs: Vec<FileRef>,
         new_pack_count: usize,
     ) -> Result<()> {
-        let upload = match &mut self.upload {
-            Some(upload) => upload,
-            empty => empty.insert(self.node.storage().begin_upload().await?),
-        };
         for _ in 0..new_pack_count {
-            packs.push(upload.write_file(Bytes::from_static(b"pack")).await?);
+            packs.push(self.write_file().await?);
         }
-        let usages =
-            Vec::from_iter(packs.iter().map(|&pack| PackUsage { pack, referenced_bytes: 1 }));
+        let usages = packs.iter().map(|&pack| PackUsage { pack, referenced_bytes: 1 });
+        self.add_segment_with_usages(usages.collect()).await
+    }
+
+    pub async fn add_segment_with_usages(&mut self, usages: Vec<PackUsage>) -> Result<()> {
+        let (file, pack_list) = (self.write_file().await?, encode_pack_list(&usages)?);
+        let pack_list = Some(self.get_upload().await?.write_file(pack_list).await?);
         self.entry.added_segments.push(SegmentRef {
             shard: crate::ShardId::from_index(7),
-            file: upload.write_file(Bytes::from_static(b"segment")).await?,
-            pack_list: Some(upload.write_file(encode_pack_list(&usages)?).await?),
+            file,
+            pack_list,
             row_count: SEGMENT_ROW_COUNT,
             min_id: 0,
             max_id: i64::from(SEGMENT_ROW_COUNT),
-            blob_bytes: packs.len() as u64,
+            blob_bytes: usages.len() as u64,
             memory_bytes: 160 << 20,
         });
         Ok(())
+    }
+
+    /// Uploads a file without meaning.
+    pub async fn write_file(&mut self) -> Result<FileRef> {
+        self.get_upload().await?.write_file(Bytes::from_static(b"a small file")).await
+    }
+
+    async fn get_upload(&mut self) -> Result<&Upload> {
+        Ok(match &mut self.upload {
+            Some(upload) => upload,
+            empty => empty.insert(self.node.storage().begin_upload().await?),
+        })
     }
 
     /// Makes the commit restore `source`.

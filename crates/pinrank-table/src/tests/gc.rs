@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use pinrank_catalog::{FaultConfig, Transaction};
-use pinrank_core::{ErrorCode, FileRef, Result};
+use pinrank_catalog::{Catalog, FaultConfig, FormatLevel, Transaction};
+use pinrank_core::{ErrorCode, FileId, FileRef, Result};
 use pinrank_storage::LiveFiles;
 use tokio::time::timeout;
 
 use super::fixture::*;
-use crate::SnapshotSelector;
+use crate::compaction::PackScan;
 use crate::keys::{REGISTRY_PREFIX, TableKeys};
+use crate::{PackUsage, SnapshotSelector};
 
 #[tokio::test(start_paused = true)]
 async fn shared_pack_lives_as_long_as_its_last_segment() -> Result<()> {
@@ -41,7 +42,7 @@ async fn report_counts_background_deletions_once() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     cluster.append_segment(1).await?;
     cluster.replace_segments().await?;
-    cluster.start_node().run_collection(TABLE).await?;
+    cluster.start_node().collect_in_background(TABLE.into()).await?;
     assert_eq!(cluster.assert_no_orphans().await?, 3);
     for expected_count in [3, 0] {
         assert_eq!(cluster.node.collect_garbage(TABLE).await?.deleted_file_count, expected_count);
@@ -213,7 +214,9 @@ async fn lost_pack_list_is_named_and_protects_the_packs_that_it_may_share() -> R
 
 #[tokio::test(start_paused = true)]
 async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
-    let cluster = Cluster::start(HEAD_ONLY).await?;
+    // A checkpoint of this level has its bars in the same file as its segments.
+    let cluster = Cluster::open(Catalog::in_memory_at(FormatLevel::RELEASE_0_2)).await?;
+    cluster.create_table(TABLE, HEAD_ONLY).await?;
     cluster.append_segment(1).await?;
     // The checkpoint and the following log entry are large enough to be files.
     cluster.delete_rows(0, create_scattered_positions()).await?;
@@ -225,11 +228,49 @@ async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
     }
     let node = cluster.start_node();
     assert_eq!(node.list_live_files().await?.unreadable_files.len(), 3);
+    node.catalog().force_format_level(FormatLevel::NEWEST).await?;
     let table_id = node.drop_table(TABLE).await?;
     // The checkpoint may have bars, which only an admin can give up.
     assert_error_code(node.collect_dropped_tables().await, ErrorCode::Unavailable);
     node.discard_dropped_blocklist(TABLE, table_id).await?;
     node.collect_dropped_tables().await?;
     assert_eq!(cluster.measure_catalog(REGISTRY_PREFIX).await?.0, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_for_sparse_packs_reads_only_the_lists_that_a_change_affects() -> Result<()> {
+    for segment_count in [4, 40] {
+        let cluster = Cluster::start(HEAD_ONLY).await?;
+        let node = &cluster.node;
+        for _ in 0..segment_count {
+            cluster.append_segment(1).await?;
+        }
+        let old_head = node.get_head(TABLE).await?;
+        // Each of these two segments references half of one pack.
+        let pack = FileRef {
+            id: FileId::generate(),
+            length: 1 << 30,
+            ..old_head.segments[0].segment.file
+        };
+        let mut draft = Draft::begin(node).await?;
+        for _ in 0..2 {
+            draft
+                .add_segment_with_usages(vec![PackUsage { pack, referenced_bytes: 500 << 20 }])
+                .await?;
+        }
+        let removed_id = draft.entry.added_segments[0].file.id;
+        let head = draft.commit().await?;
+        let (packs, scan) = PackScan::default().find_sparse_packs(node, &head).await?;
+        assert_eq!(packs, []);
+
+        for entry in &old_head.segments {
+            lose_file(&cluster, entry.segment.pack_list.unwrap()).await?;
+        }
+        let mut draft = Draft::begin(node).await?;
+        draft.entry.removed_segments.push(removed_id);
+        let head = draft.commit().await?;
+        assert_eq!(scan.find_sparse_packs(node, &head).await?.0, [pack.id]);
+    }
     Ok(())
 }

@@ -57,7 +57,7 @@ async fn new_node_rebuilds_each_version_from_checkpoints_and_the_log() -> Result
         history.push(cluster.delete_rows(0, [position]).await?);
         cluster.node.write_checkpoint_if_due(TABLE).await?;
     }
-    // Besides the segment's 3 files: the large log entry and 2 checkpoints.
+    // Besides the segment's 3 files: the large log entry, and the base that 2 checkpoints share.
     assert_eq!(cluster.assert_no_orphans().await?, 6);
     let node = cluster.start_node();
     for expected in history.iter().rev().step_by(35) {

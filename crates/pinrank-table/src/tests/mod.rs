@@ -1,5 +1,6 @@
 //! Tests of the log, leases and garbage collection, on segments that consist only of metadata.
 
+mod checkpoints;
 mod dropped_blocklist;
 mod expiry;
 mod fixture;

@@ -225,6 +225,15 @@ impl Node {
         rows: &Rows,
         request_id: Option<&str>,
     ) -> Result<Acknowledgment> {
+        self.create_named_table(TABLE, rows, request_id).await
+    }
+
+    pub async fn create_named_table(
+        &self,
+        name: &str,
+        rows: &Rows,
+        request_id: Option<&str>,
+    ) -> Result<Acknowledgment> {
         let batch = create_batch(rows);
         let schema = TableSchema::new(
             &batch.schema(),
@@ -238,7 +247,7 @@ impl Node {
         let batches = stream::iter([Ok(batch)]);
         self.writer
             .create_table(
-                TABLE,
+                name,
                 Arc::new(schema),
                 retention,
                 batches,

@@ -22,9 +22,9 @@ use super::{CopiedSegment, SourceRows, Transform, rewrite_rows};
 use crate::commit::change::id_lookup::SegmentIds;
 use crate::commit::change::part::WriteFiles;
 use crate::commit::{TableWriter, metrics};
-use crate::{SegmentRef, Snapshot};
+use crate::{PayloadFormat, SegmentRef, Snapshot};
 
-/// A smaller rewrite takes less time than a worker needs to start following the table.
+/// A smaller rewrite is not worth the calls.
 const MIN_DELEGATED_BYTES: u64 = 8 << 20;
 /// Covers the rewrite and its commit. Pings detect a failed worker long before.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -41,6 +41,9 @@ struct RewriteRows {
     /// The packs whose blobs move.
     packs: BTreeSet<FileId>,
     kind: UploadKind,
+    /// The encoded `snapshot` with only the segments of `rows`. Release 0.2.0 ignores and omits it.
+    #[serde(default)]
+    sources: Option<Bytes>,
 }
 
 impl Request for RewriteRows {
@@ -79,7 +82,10 @@ impl TableWriter {
         replies: ReplySender<RewriteRows>,
     ) -> Result<T> {
         let tables = &self.context.tables;
-        let snapshot = tables.get_snapshot(request.snapshot).await?;
+        let snapshot = match &request.sources {
+            Some(bytes) => Arc::new(Snapshot::decode(bytes)?),
+            None => tables.get_snapshot(request.snapshot).await?,
+        };
         let (rows, upload) = (
             resolve_rows(&snapshot, request.rows)?,
             WriteFiles::new(tables.storage(), request.kind),
@@ -124,11 +130,14 @@ impl TableWriter {
         }
         let worker =
             &workers[self.next_rewriter_index.fetch_add(1, Ordering::Relaxed) % workers.len()];
+        let mut sources = Vec::from_iter(rows.iter().map(|rows| rows.entry.clone()));
+        sources.sort_by_key(|entry| entry.segment.file.id);
         let request = RewriteRows {
             snapshot: snapshot.id,
             rows: list_positions(rows),
             packs: packs.clone(),
             kind: files.kind,
+            sources: Some(snapshot.select_segments(sources).encode()),
         };
         match self.call_rewriter(&worker.address, snapshot, request).await {
             Ok((upload, copies)) => {
