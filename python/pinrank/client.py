@@ -87,11 +87,11 @@ class Client:
         return dict(self._call_action("get_cluster_status"))
 
     def drain_node(self, node_id: str) -> None:
-        """Start moving a fetch worker's files to the others. Erasures still wait for its disk."""
+        """Start moving a node's files and shards to others. Erasures still wait for its disk."""
         self._call_action("drain_node", node_id=node_id)
 
     def cancel_drain(self, node_id: str) -> None:
-        """Let a draining or drained fetch worker hold files again."""
+        """Let a draining or drained node hold files and shards again."""
         self._call_action("cancel_drain", node_id=node_id)
 
     def declare_node_destroyed(self, node_id: str) -> None:

@@ -14,5 +14,5 @@ pub mod testing;
 
 pub use config::{LocalDirectory, RoutingConfig, SearchConfig};
 pub use node::{SearchNode, SearchStatus};
-pub use placement::run_controller;
+pub use placement::{SearchReplication, get_search_replication, run_controller, set_search_drain};
 pub use protocol::{Oversized, Priority};

@@ -541,13 +541,13 @@ define_actions! {
     /// Reports the cluster's state with its causes, the nodes and the replicas.
     "get_cluster_status", Read, Idempotent: GetClusterStatus {} -> Value;
 
-    /// Moves a fetch worker's files to the other workers.
+    /// Moves a node's files and shards to the other nodes.
     "drain_node", Admin, AtMostOnce: DrainNode {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;
 
-    /// Lets a draining or drained fetch worker hold files again.
+    /// Lets a draining or drained node hold files and shards again.
     "cancel_drain", Admin, AtMostOnce: CancelDrain {
         /// The node.
         pub node_id: NodeId,

@@ -92,8 +92,8 @@ impl SearchNode {
         let (ready_sender, is_ready) = watch::channel(false);
         let recovery = Recovery::new(service.clone(), tracker.clone());
         let tasks = [
-            tokio::spawn(recovery.clone().run()),
-            tokio::spawn(tracker.clone().run(ready_sender)),
+            tokio::spawn(recovery.clone().run(ready_sender)),
+            tokio::spawn(tracker.clone().run()),
             tokio::spawn(tracker.speed.clone().run_samples()),
             tokio::spawn(service.segments.clone().run_maintenance()),
             tokio::spawn(service.segments.clone().run_refits()),
@@ -115,8 +115,8 @@ impl SearchNode {
             .add(move |request: GetNodeReport| std::future::ready(recovery.create_report(request)));
     }
 
-    /// Returns whether the node has finished its first attempt to load every segment that it owns.
-    /// It answers correctly before that, too.
+    /// Returns whether the node has been given its shards, and has finished its first attempt to load
+    /// and index them. It answers correctly before that, too.
     pub fn is_ready(&self) -> bool {
         *self.is_ready.borrow()
     }

@@ -1,21 +1,19 @@
 //! The stored assignment of shards to search nodes. It is the same for all tables.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
 use itertools::Itertools;
-use pinrank_catalog::{Catalog, Mirror};
-use pinrank_core::{Error, NodeId, Result};
+use pinrank_catalog::{Trailer, Zone};
+use pinrank_core::NodeId;
 use pinrank_table::{SHARD_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) const ASSIGNMENT_KEY: &str = "search/assignment";
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// New rows avoid an owner that is missing or catching up, as if it had this many times its rows.
+const UNREADY_COST_FACTOR: f64 = 1.25;
+/// How much the density of the rows that have the same owners counts, beside the owners' loads.
+const DENSITY_COST_FACTOR: f64 = 0.25;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Assignment {
@@ -24,6 +22,33 @@ pub(crate) struct Assignment {
     pub unready_nodes: BTreeSet<NodeId>,
     /// The last known address of each member.
     pub addresses: BTreeMap<NodeId, String>,
+    pub layout: Trailer<Layout>,
+}
+
+/// The state toward which shards move. A controller of release 0.2.0 drops it, and it is then
+/// derived again from the owners.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Layout {
+    /// Those of a group's members cover the ring of shards once.
+    pub arcs: BTreeMap<NodeId, ShardArc>,
+    /// The last known zone of each member that has one.
+    pub zones: BTreeMap<NodeId, Zone>,
+    /// The drained nodes that answer, and so know that they need not wait for shards.
+    pub drained_nodes: BTreeSet<NodeId>,
+}
+
+/// Consecutive shards. The first shard follows the last.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardArc {
+    pub start: usize,
+    pub length: usize,
+}
+
+impl ShardArc {
+    pub fn list_indexes(self) -> impl Iterator<Item = usize> {
+        (self.start..self.start + self.length).map(|index| index % SHARD_COUNT)
+    }
 }
 
 /// Nodes that together hold one replica of every shard.
@@ -73,40 +98,59 @@ impl Assignment {
     /// Returns the shard whose owners would have the least of a table's `row_counts` for their
     /// weights, with the rows of an average shard more.
     ///
-    /// Rows that have all their owners in common count once more. That scatters the other replicas
-    /// of one node's rows over many nodes, which share its load when it is gone. Ties, as in a new
-    /// table, go to `first_candidate` or the next shard, so that tables do not all take the same one.
+    /// It also spreads the table evenly around the ring. So the neighbours of a node share its load
+    /// when it is gone, and each table stays balanced when the arcs change. Ties, as in a new table,
+    /// go to `first_candidate` or the next shard, so that tables do not all take the same one.
     pub fn choose_shard(&self, row_counts: &[u64], first_candidate: ShardId) -> ShardId {
         let owner_lists = Vec::from_iter(ShardId::list_all().map(|shard| {
             self.groups.iter().map(|group| group.get_next_owner(shard)).collect_vec()
         }));
-        let (mut node_rows, mut shared_rows) = (HashMap::<_, f64>::new(), HashMap::<_, f64>::new());
+        let mut node_rows = HashMap::<_, f64>::new();
+        // The rows and the shards that have the same owners.
+        let mut cells = HashMap::<_, (f64, f64)>::new();
         for (owners, &row_count) in owner_lists.iter().zip(row_counts) {
             owners
                 .iter()
                 .for_each(|owner| *node_rows.entry(owner).or_default() += row_count as f64);
-            *shared_rows.entry(owners).or_default() += row_count as f64;
+            let cell = cells.entry(owners).or_default();
+            *cell = (cell.0 + row_count as f64, cell.1 + 1.0);
         }
         let used_count = row_counts.iter().filter(|&&row_count| row_count > 0).count();
         let mean_rows = row_counts.iter().sum::<u64>() as f64 / used_count.max(1) as f64;
-        let compute_cost = |shard: ShardId| {
-            let owners = &owner_lists[shard.get_index()];
-            let added_rows = mean_rows + shared_rows[owners] / 4.0;
+        let compute_cost = |owners: &Vec<NodeId>, (cell_rows, shard_count): (f64, f64)| {
             let costs = self.groups.iter().zip(owners).map(|(group, owner)| {
-                // Relative to the group's mean, so that a group of fast nodes counts as much as any.
+                // Both terms are the rows of an average member, if the whole ring were as loaded.
                 let share =
                     group.members.get(owner).unwrap_or(&0.0) / group.members.values().sum::<f64>();
-                match share > 0.0 {
-                    true => (node_rows[owner] + added_rows) / (share * group.members.len() as f64),
-                    false => f64::INFINITY,
-                }
+                let density = (cell_rows + mean_rows / 2.0) * SHARD_COUNT as f64 / shard_count;
+                let cost = (node_rows[owner] + mean_rows) / share + DENSITY_COST_FACTOR * density;
+                let factor =
+                    if self.unready_nodes.contains(owner) { UNREADY_COST_FACTOR } else { 1.0 };
+                if share > 0.0 { cost * factor / group.members.len() as f64 } else { f64::INFINITY }
             });
-            (costs.sum::<f64>().to_bits(), row_counts[shard.get_index()])
+            costs.sum::<f64>().to_bits()
         };
-        let start = first_candidate.get_index();
-        let shards = (start..start + SHARD_COUNT).map(ShardId::from_index);
-        shards.min_by_key(|&shard| compute_cost(shard)).expect("there are shards")
+        let costs: HashMap<_, _> =
+            cells.iter().map(|(&owners, &cell)| (owners, compute_cost(owners, cell))).collect();
+        let (distances, start) = (measure_distances(row_counts), first_candidate.get_index());
+        let indexes = (start..start + SHARD_COUNT).map(|index| index % SHARD_COUNT);
+        let get_rank = |&index: &usize| {
+            (costs[&owner_lists[index]], row_counts[index], Reverse(distances[index]))
+        };
+        ShardId::from_index(indexes.min_by_key(get_rank).expect("there are shards"))
     }
+}
+
+/// Returns the distance on the ring from each shard to the nearest that has rows.
+fn measure_distances(row_counts: &[u64]) -> Vec<usize> {
+    let mut distances = vec![SHARD_COUNT; SHARD_COUNT];
+    let mut distance = SHARD_COUNT;
+    for step in (0..2 * SHARD_COUNT).chain((0..2 * SHARD_COUNT).rev()) {
+        let index = step % SHARD_COUNT;
+        distance = if row_counts[index] > 0 { 0 } else { distances[index].min(distance + 1) };
+        distances[index] = distance;
+    }
+    distances
 }
 
 /// Stores the owners as a list of nodes and an index into it for each shard.
@@ -127,79 +171,5 @@ mod owner_indexes {
             indexes.iter().map(|&index| nodes.get(index).copied()).collect();
         (owners.filter(|owners| owners.len() == SHARD_COUNT))
             .ok_or_else(|| de::Error::custom("a search group lacks the owner of a shard"))
-    }
-}
-
-/// A node's copy of the assignment, which is empty until it has been read. The watch starts on first
-/// use, because most fetch workers never need it.
-pub(crate) struct AssignmentWatch {
-    state: Arc<WatchState>,
-    _task: AbortOnDropHandle<()>,
-}
-
-#[derive(Default)]
-struct WatchState {
-    current: watch::Sender<Option<Arc<Assignment>>>,
-    /// Has a permit if the assignment was used since the task last took one.
-    uses: Notify,
-}
-
-impl AssignmentWatch {
-    /// After one to two `idle_timeout`s without a use, the watch stops and the copy is empty again.
-    pub fn new(catalog: Catalog, idle_timeout: Option<Duration>) -> Arc<Self> {
-        let state = Arc::<WatchState>::default();
-        let task = tokio::spawn(state.clone().follow_while_used(catalog, idle_timeout));
-        Arc::new(Self { state, _task: AbortOnDropHandle::new(task) })
-    }
-
-    /// Returns `None` until the catalog has answered. The `Arc` changes only with the assignment.
-    pub fn get_assignment(&self) -> Option<Arc<Assignment>> {
-        self.state.uses.notify_one();
-        self.state.current.borrow().clone()
-    }
-
-    /// The watch runs for as long as the receiver exists.
-    pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Assignment>>> {
-        self.state.uses.notify_one();
-        self.state.current.subscribe()
-    }
-}
-
-impl WatchState {
-    async fn follow_while_used(self: Arc<Self>, catalog: Catalog, idle_timeout: Option<Duration>) {
-        loop {
-            self.uses.notified().await;
-            let follow = async {
-                while let Err(error) = follow_assignment(&catalog, &self.current).await {
-                    tracing::debug!(%error, "cannot read the assignment of shards");
-                    sleep(RETRY_DELAY).await;
-                }
-            };
-            let Some(idle_timeout) = idle_timeout else { return follow.await };
-            tokio::select! {
-                () = follow => {}
-                () = self.wait_until_idle(idle_timeout) => {}
-            }
-            self.current.send_replace(None);
-        }
-    }
-
-    async fn wait_until_idle(&self, idle_timeout: Duration) {
-        sleep(idle_timeout).await;
-        while self.uses.notified().now_or_never().is_some() || !self.current.is_closed() {
-            sleep(idle_timeout).await;
-        }
-    }
-}
-
-async fn follow_assignment(
-    catalog: &Catalog,
-    sender: &watch::Sender<Option<Arc<Assignment>>>,
-) -> Result<()> {
-    let mirror = Mirror::<Arc<Assignment>>::start(catalog.clone(), ASSIGNMENT_KEY).await?;
-    let mut changes = mirror.subscribe();
-    loop {
-        sender.send_replace(Some(mirror.get("").unwrap_or_default()));
-        changes.changed().await.map_err(Error::internal)?;
     }
 }

@@ -11,12 +11,13 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, NodeId, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_table::{HeadSnapshots, Tables};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::assignment::{ASSIGNMENT_KEY, Assignment};
+use super::drain::StoredPlacement;
 use super::planner::{ClusterView, GetNodeReport, NodeReport, plan_assignment};
 use crate::metrics;
-use crate::protocol::capacity::{BUDGETS_KEY, read_budgets};
+use crate::protocol::capacity::{BUDGETS_KEY, estimate_required_bytes, read_budgets};
 
 /// The time between rounds unless the members change, and the timeout of a report.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,14 +26,35 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const DOWN_ROUND_COUNT: u32 = 4;
 /// After this many, a minute or two, its shards move for good. A restart takes less.
 const GRACE_ROUND_COUNT: u32 = 120;
+/// The membership of a dead node has ended after this many. One that still renews it is cut off from
+/// the controller, or from all nodes.
+const PARTITION_ROUND_COUNT: u32 = 24;
+/// New nodes wait this many for the membership of a silent node to end, so that they can succeed it.
+const SUSPICION_ROUND_COUNT: u32 = 60;
+/// Nodes that are started together have all answered once none has come or gone for this many.
+const SETTLING_ROUND_COUNT: u32 = 16;
+/// A controller that has resigned leaves the election to the other coordinators for this long.
+const RESIGNATION_DELAY: Duration = Duration::from_secs(3);
+/// A node that no coordinator reaches makes each of them resign only this often, because a new
+/// controller restarts every grace period.
+const RESIGNATION_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Runs the controller whenever this node is elected. Never returns.
 pub async fn run_controller(tables: &Tables, membership: &Membership, rpc_client: &RpcClient) {
     let get_report = |address: String, request: GetNodeReport| async move {
         rpc_client.call(&address, &request, ROUND_INTERVAL).await
     };
-    let run_rounds = || Controller::default().run_rounds(tables, membership, get_report);
-    tables.catalog().run_as_leader("search-assignment", run_rounds).await
+    let mut resignation_time = Some(Instant::now());
+    loop {
+        let run_rounds = || {
+            Controller { resignation_time, ..Controller::default() }
+                .run_rounds(tables, membership, get_report)
+        };
+        tables.catalog().run_as_leader("search-assignment", run_rounds).await;
+        tracing::warn!("the assignment controller resigns, because a search node is unreachable");
+        resignation_time = Some(Instant::now() + RESIGNATION_INTERVAL);
+        sleep(RESIGNATION_DELAY).await;
+    }
 }
 
 #[derive(Default)]
@@ -40,18 +62,24 @@ pub(crate) struct Controller {
     view: ClusterView,
     /// The consecutive rounds that each node has missed.
     missed_counts: BTreeMap<NodeId, u32>,
+    /// The same for the registered nodes, including the rounds in which no node has answered.
+    unreachable_counts: BTreeMap<NodeId, u32>,
+    /// The rounds since the live nodes last changed.
+    stable_round_count: u32,
+    /// From when it may resign, if it was elected.
+    resignation_time: Option<Instant>,
 }
 
 impl Controller {
-    /// Never returns. It stores assignments by compare-and-swap, so a second controller is harmless.
+    /// Returns when it resigns. It stores assignments by compare-and-swap, so a second controller is
+    /// harmless.
     pub async fn run_rounds<F: Future<Output = Result<NodeReport>>>(
         mut self,
         tables: &Tables,
         membership: &Membership,
         get_report: impl Fn(String, GetNodeReport) -> F,
     ) {
-        loop {
-            let Err(error) = self.follow_cluster(tables, membership, &get_report).await;
+        while let Err(error) = self.follow_cluster(tables, membership, &get_report).await {
             tracing::warn!(%error, "cannot assign shards to search nodes");
             sleep(ROUND_INTERVAL).await;
         }
@@ -62,13 +90,14 @@ impl Controller {
         tables: &Tables,
         membership: &Membership,
         get_report: impl Fn(String, GetNodeReport) -> F,
-    ) -> Result<std::convert::Infallible> {
+    ) -> Result<()> {
         let (catalog, heads) = (tables.catalog(), tables.subscribe_heads().await?);
         let mut members = membership.subscribe();
         membership.refresh().await?;
         let mut budgets = read_budgets(catalog).await?;
         loop {
             let mut nodes = members.borrow_and_update().to_vec();
+            let coordinator_count = nodes.iter().filter(|node| node.roles.coordinator).count();
             nodes.retain(|node| node.roles.search);
             let calls = nodes.iter().map(|node| {
                 let was_missing = self.missed_counts.contains_key(&node.id)
@@ -76,18 +105,22 @@ impl Controller {
                 get_report(node.address.clone(), GetNodeReport { node_id: node.id, was_missing })
             });
             let reports = join_all(calls).await;
-            let stored = catalog.get(ASSIGNMENT_KEY).await?;
-            let revision = stored.as_ref().map_or(0, |entry| entry.mod_revision);
-            // An assignment is only a hint, so one that cannot be decoded is replaced.
-            let previous: Assignment =
-                stored.and_then(|entry| entry.decode().ok()).unwrap_or_default();
+            if self.detect_partition(&nodes, &reports)
+                && coordinator_count > 1
+                && self.resignation_time.is_some_and(|time| time <= Instant::now())
+            {
+                return Ok(());
+            }
+            let stored = StoredPlacement::read(catalog).await?;
+            let (previous, revision) = (stored.assignment, stored.assignment_revision);
+            self.view.drained_nodes = stored.drained_nodes;
             if reports.iter().any(Result::is_ok) {
                 self.record_reports(&previous, &nodes, reports);
                 self.store_budgets(catalog, &previous, &mut budgets).await?;
                 let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
                 refresh_heads(tables, &mut heads).await;
                 let plan = run_blocking(move || {
-                    add_loads(&mut view, &heads);
+                    add_sizes(&mut view, &heads);
                     let next = plan_assignment(&previous, &view);
                     Ok((next != previous).then(|| (count_new_moves(&previous, &next), next)))
                 });
@@ -121,6 +154,14 @@ impl Controller {
         Ok(())
     }
 
+    /// Returns whether a node that renews its membership has been unreachable for a long time.
+    fn detect_partition(&mut self, nodes: &[NodeInfo], reports: &[Result<NodeReport>]) -> bool {
+        let unreachable = nodes.iter().zip(reports).filter(|(_, report)| report.is_err());
+        let count_miss = |node| (node, self.unreachable_counts.get(&node).unwrap_or(&0) + 1);
+        self.unreachable_counts = unreachable.map(|(node, _)| count_miss(node.id)).collect();
+        self.unreachable_counts.values().any(|&count| count >= PARTITION_ROUND_COUNT)
+    }
+
     fn record_reports(
         &mut self,
         assignment: &Assignment,
@@ -132,6 +173,7 @@ impl Controller {
         let count_miss =
             |node| (node, self.missed_counts.get(&node).unwrap_or(&0).saturating_add(1));
         self.missed_counts = known_nodes.into_iter().map(count_miss).collect();
+        let last_nodes = Vec::from_iter(self.view.live_nodes.keys().copied());
         let mut last_reports = std::mem::take(&mut self.view.live_nodes);
         for (node, report) in nodes.iter().zip(reports) {
             let report = match report {
@@ -146,7 +188,17 @@ impl Controller {
             self.view.live_nodes.extend(report.map(|report| (node.id, report)));
         }
         let live_nodes = nodes.iter().filter(|node| self.view.live_nodes.contains_key(&node.id));
-        self.view.addresses = live_nodes.map(|node| (node.id, node.address.clone())).collect();
+        self.view.addresses =
+            live_nodes.clone().map(|node| (node.id, node.address.clone())).collect();
+        self.view.zones =
+            live_nodes.filter_map(|node| Some((node.id, node.zone.clone()?))).collect();
+        self.view.registered_nodes = nodes.iter().map(|node| node.id).collect();
+        let suspected =
+            self.unreachable_counts.iter().filter(|(_, count)| **count < SUSPICION_ROUND_COUNT);
+        self.view.suspected_nodes = suspected.map(|(&node, _)| node).collect();
+        let is_stable = self.view.live_nodes.keys().eq(&last_nodes);
+        self.stable_round_count = if is_stable { self.stable_round_count + 1 } else { 0 };
+        self.view.is_changing = self.stable_round_count < SETTLING_ROUND_COUNT;
         let awaited = self.missed_counts.iter().filter(|(_, count)| **count < GRACE_ROUND_COUNT);
         self.view.awaited_nodes = awaited.map(|(&node, _)| node).collect();
     }
@@ -163,14 +215,13 @@ async fn refresh_heads(tables: &Tables, heads: &mut HeadSnapshots) {
     heads.extend(snapshots.map(|snapshot| (snapshot.id.table_id, snapshot)));
 }
 
-fn add_loads(view: &mut ClusterView, heads: &HeadSnapshots) {
+fn add_sizes(view: &mut ClusterView, heads: &HeadSnapshots) {
     for head in heads.values() {
-        let dimension = head.schema.dimension() as f64;
-        view.loads.add_table(
-            head.segments
-                .iter()
-                .map(|entry| (entry.segment.shard, f64::from(entry.segment.row_count) * dimension)),
-        );
+        for segment in head.segments.iter().map(|entry| &entry.segment) {
+            let load = u64::from(segment.row_count) * head.schema.dimension() as u64;
+            let required_bytes = estimate_required_bytes(&head.schema, segment, true);
+            view.sizes.add_segment(segment.shard, load, required_bytes);
+        }
     }
 }
 

@@ -6,17 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use pinrank_catalog::{Trailer, Zone};
 use pinrank_core::NodeId;
 use pinrank_rpc::Request;
-use pinrank_table::ShardId;
+use pinrank_table::{SHARD_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
+use super::arcs::update_arcs;
 use super::assignment::{Assignment, Group};
-use super::balance::{ShardLoads, plan_moves};
+use super::members::update_members;
+use super::moves::update_moves;
 
-/// A query sends one message to each node of a group, which limits the size of automatic groups.
-const MAX_AUTOMATIC_GROUP_SIZE: usize = 64;
 /// A group's weights are stored again when one of them has changed by this factor.
 const WEIGHT_STEP: f64 = 1.05;
 /// A node gets no more rows for its speed than fill this share of its memory.
@@ -62,16 +62,64 @@ impl NodeReport {
     }
 }
 
+/// The segments of all tables in one shard.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ShardSize {
+    /// Rows times dimensions.
+    pub load: u64,
+    /// The least memory in which they can be searched.
+    pub required_bytes: usize,
+}
+
+/// The size of each shard.
+#[derive(Clone)]
+pub(crate) struct ShardSizes(pub Vec<ShardSize>);
+
+impl Default for ShardSizes {
+    fn default() -> Self {
+        Self(vec![ShardSize::default(); SHARD_COUNT])
+    }
+}
+
+impl ShardSizes {
+    pub fn add_segment(&mut self, shard: ShardId, load: u64, required_bytes: usize) {
+        let size = &mut self.0[shard.get_index()];
+        size.load += load;
+        size.required_bytes += required_bytes;
+    }
+
+    pub fn get_size(&self, shard: ShardId) -> ShardSize {
+        self.0[shard.get_index()]
+    }
+
+    pub fn has_rows(&self, shard: ShardId) -> bool {
+        self.get_size(shard).load > 0
+    }
+
+    /// Lists the shards that have rows.
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
+        ShardId::list_all().filter(|&shard| self.has_rows(shard))
+    }
+}
+
 /// What the controller knows.
 #[derive(Clone, Default)]
 pub(crate) struct ClusterView {
     /// The search nodes that answer, each with its `search_group`.
     pub live_nodes: BTreeMap<NodeId, (Option<u32>, NodeReport)>,
-    /// Those of `live_nodes`.
+    /// Those of `live_nodes`, as are `zones`.
     pub addresses: BTreeMap<NodeId, String>,
+    pub zones: BTreeMap<NodeId, Zone>,
     /// The other nodes that are still expected back.
     pub awaited_nodes: BTreeSet<NodeId>,
-    pub loads: ShardLoads,
+    /// The nodes that renew their membership. Only the controller's link to one may have failed.
+    pub registered_nodes: BTreeSet<NodeId>,
+    /// The registered nodes that have just stopped answering, and whose membership may yet end.
+    pub suspected_nodes: BTreeSet<NodeId>,
+    pub drained_nodes: BTreeSet<NodeId>,
+    /// Whether `live_nodes` has recently changed, so that more nodes may be about to start.
+    pub is_changing: bool,
+    pub sizes: ShardSizes,
 }
 
 impl ClusterView {
@@ -79,109 +127,35 @@ impl ClusterView {
         self.live_nodes.get(&node).map(|(_, report)| report)
     }
 
-    pub fn has_live_owner(&self, groups: &[Group], shard: ShardId) -> bool {
-        groups.iter().any(|group| self.live_nodes.contains_key(&group.get_owner(shard)))
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.live_nodes.contains_key(&node)
     }
-}
 
-/// Returns the number of groups that `node_count` nodes without a `search_group` form. There are at
-/// least two, so that a paused node always has a substitute.
-pub(crate) fn count_automatic_groups(node_count: usize) -> usize {
-    node_count.div_ceil(MAX_AUTOMATIC_GROUP_SIZE).max(2).min(node_count)
+    pub fn has_live_owner(&self, groups: &[Group], shard: ShardId) -> bool {
+        groups.iter().any(|group| self.is_live(group.get_owner(shard)))
+    }
 }
 
 pub(crate) fn plan_assignment(previous: &Assignment, view: &ClusterView) -> Assignment {
-    let mut groups = previous.groups.clone();
-    transfer_to_successors(&mut groups, previous, view);
-    update_members(&mut groups, view);
-    for group in &mut groups {
-        update_weights(group, view);
-        assign_unused_shards(group, view);
-    }
-    for index in 0..groups.len() {
-        settle_moves(&mut groups, index, view);
-    }
-    for index in 0..groups.len() {
-        plan_moves(&mut groups, index, view);
-    }
-    let members = groups.iter().flat_map(|group| group.members.keys());
+    let (mut groups, mut layout) = (previous.groups.clone(), previous.layout.0.clone());
+    layout.zones.retain(|&node, _| !view.is_live(node));
+    layout.zones.extend(view.zones.clone());
+    layout.drained_nodes =
+        view.drained_nodes.iter().copied().filter(|&node| view.is_live(node)).collect();
+    update_members(&mut groups, &mut layout, &previous.addresses, view);
+    groups.iter_mut().for_each(|group| update_weights(group, view));
+    let targets = update_arcs(&groups, &mut layout, view);
+    update_moves(&mut groups, &targets, view);
+    let members = BTreeSet::from_iter(groups.iter().flat_map(|group| group.members.keys()));
+    layout.arcs.retain(|node, _| members.contains(node));
+    layout.zones.retain(|node, _| members.contains(node));
     let find_address = |node| view.addresses.get(node).or(previous.addresses.get(node)).cloned();
-    let addresses = members.filter_map(|node| Some((*node, find_address(node)?))).collect();
+    let addresses = members.iter().filter_map(|&node| Some((*node, find_address(node)?))).collect();
     let owners = (groups.iter())
-        .flat_map(|group| view.loads.list_shards().map(|shard| group.get_owner(shard)));
+        .flat_map(|group| view.sizes.list_shards().map(|shard| group.get_owner(shard)));
     let is_unready = |&node: &NodeId| view.find_report(node).is_none_or(|node| node.is_recovering);
     let unready_nodes = owners.filter(is_unready).collect();
-    Assignment { groups, unready_nodes, addresses }
-}
-
-/// A node that restarts with an empty disk has a new ID. It takes over the shards of the missing
-/// member at its address, which would otherwise be awaited in vain.
-fn transfer_to_successors(groups: &mut [Group], previous: &Assignment, view: &ClusterView) {
-    let new_nodes = view.live_nodes.iter().filter(|(node, _)| !previous.has_member(**node));
-    for (&successor, (number, _)) in new_nodes {
-        let Some(address) = view.addresses.get(&successor) else { continue };
-        let is_replaced = |node: &NodeId| {
-            view.find_report(*node).is_none() && previous.addresses.get(node) == Some(address)
-        };
-        let replaced = (groups.iter_mut())
-            .filter(|group| group.number == *number)
-            .find_map(|group| Some((group.members.keys().copied().find(is_replaced)?, group)));
-        let Some((node, group)) = replaced else { continue };
-        group.members.remove(&node);
-        group.members.insert(successor, 0.0);
-        group
-            .owners
-            .iter_mut()
-            .filter(|owner| **owner == node)
-            .for_each(|owner| *owner = successor);
-    }
-}
-
-fn update_members(groups: &mut Vec<Group>, view: &ClusterView) {
-    let is_live = |node: &&NodeId| view.live_nodes.contains_key(node);
-    for Group { number, members, owners, .. } in groups.iter_mut() {
-        members.retain(|node, _| match view.live_nodes.get(node) {
-            Some((node_number, _)) => node_number == number,
-            None => {
-                view.awaited_nodes.contains(node)
-                    && view.loads.list_shards().any(|shard| owners[shard.get_index()] == *node)
-            }
-        });
-    }
-    let automatic_count = view.live_nodes.values().filter(|(number, _)| number.is_none()).count();
-    let existing_count = groups.iter().filter(|group| group.number.is_none()).count();
-    groups.extend(
-        (existing_count..count_automatic_groups(automatic_count)).map(|_| Group::default()),
-    );
-    for (&node, &(number, _)) in &view.live_nodes {
-        if groups.iter().any(|group| group.members.contains_key(&node)) {
-            continue;
-        }
-        if groups.iter().all(|group| group.number != number) {
-            groups.push(Group { number, ..Group::default() });
-        }
-        let candidates = groups.iter_mut().filter(|group| group.number == number);
-        let smallest = candidates.min_by_key(|group| group.members.keys().filter(is_live).count());
-        smallest.expect("the group exists").members.insert(node, 0.0);
-    }
-    let mut automatic = groups.iter_mut().filter(|group| group.number.is_none()).collect_vec();
-    if automatic.iter().flat_map(|group| group.members.keys()).all(|node| is_live(&node)) {
-        equalize_sizes(&mut automatic);
-    }
-    groups.retain(|group| !group.members.is_empty());
-    groups.sort_by_key(|group| (group.number.is_none(), group.number));
-}
-
-fn equalize_sizes(groups: &mut [&mut Group]) {
-    loop {
-        groups.sort_by_key(|group| group.members.len());
-        match groups {
-            [smallest, .., largest] if smallest.members.len() + 1 < largest.members.len() => {
-                smallest.members.extend(largest.members.pop_last())
-            }
-            _ => return,
-        }
-    }
+    Assignment { groups, unready_nodes, addresses, layout: Trailer(layout) }
 }
 
 fn update_weights(group: &mut Group, view: &ClusterView) {
@@ -203,45 +177,5 @@ fn update_weights(group: &mut Group, view: &ClusterView) {
     };
     if weights.iter().any(is_outdated) {
         group.members.extend(weights);
-    }
-}
-
-/// Spreads the shards without rows, and all shards of a new group, by rendezvous hashing. So groups
-/// pair their nodes independently, and a commit finds an empty shard on any node. A shard that
-/// its owner has loaded for a commit stays, because that commit may end before this round does.
-fn assign_unused_shards(group: &mut Group, view: &ClusterView) {
-    let live_members = group.members.keys().filter(|node| view.live_nodes.contains_key(node));
-    let choose_owner = |shard: ShardId| {
-        let hash_node =
-            |node: &&NodeId| XxHash3_64::oneshot_with_seed(shard.get_index() as u64, &node.0);
-        let is_held = |owner: &NodeId| {
-            group.members.contains_key(owner)
-                && view
-                    .find_report(*owner)
-                    .is_some_and(|report| report.held_shards.contains(&shard))
-        };
-        match group.owners.get(shard.get_index()) {
-            Some(owner) if view.loads.has_rows(shard) || is_held(owner) => Some(owner),
-            owner => live_members.clone().max_by_key(hash_node).or(owner),
-        }
-    };
-    group.owners = ShardId::list_all().filter_map(choose_owner).copied().collect();
-}
-
-/// Routes shards to the targets that are ready, and drops the moves that have lost their purpose.
-fn settle_moves(groups: &mut [Group], group_index: usize, view: &ClusterView) {
-    for (shard, mut pending) in std::mem::take(&mut groups[group_index].moves) {
-        let has_live_owner = view.has_live_owner(groups, shard);
-        let group = &mut groups[group_index];
-        let report = view.find_report(pending.target);
-        let Some(report) = report.filter(|_| group.members.contains_key(&pending.target)) else {
-            continue;
-        };
-        pending.is_substitute &= group.members.contains_key(&group.get_owner(shard));
-        if !pending.is_substitute && report.ready_shards.contains(&shard) {
-            group.owners[shard.get_index()] = pending.target;
-        } else if view.loads.has_rows(shard) && !(pending.is_substitute && has_live_owner) {
-            group.moves.insert(shard, pending);
-        }
     }
 }

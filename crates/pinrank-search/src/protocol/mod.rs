@@ -102,7 +102,7 @@ pub struct PartReplies<T> {
     pub results: Vec<(usize, PartResult<T>)>,
     /// The time that the node needs for its waiting interactive queries, at its measured speed.
     pub backlog: Duration,
-    /// The time since the node received the message.
+    /// The time since the node received the message. Only coordinators of release 0.2.0 read it.
     pub service_time: Duration,
 }
 

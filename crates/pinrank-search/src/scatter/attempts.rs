@@ -1,15 +1,17 @@
 //! What one request has tried for each of its shards, and which node it asks next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_table::ShardId;
 use tokio::time::Instant;
 
 use super::remote_node::{Availability, RemoteNode};
+use super::replica_choice::PART_COST;
 use super::routes::Routes;
-use super::shedding::should_shed;
 use crate::placement::Shard;
 use crate::protocol::Refusal;
 
@@ -62,11 +64,12 @@ pub(super) struct NodeChooser<'a> {
     pub routes: Arc<Routes>,
     pub shards: &'a [Shard],
     pub attempts: &'a [Attempt],
-    /// The search group that the request prefers.
-    pub group_index: usize,
-    /// Both are indexed like the routes' nodes.
+    /// Indexed like the routes' nodes, as is `costs`.
     pub availabilities: Vec<Availability>,
-    pub costs: Vec<Option<f64>>,
+    /// Among equally available owners, the one with the lowest cost is chosen.
+    pub costs: Vec<f64>,
+    /// The nodes that were loading a shard when another search asked them.
+    pub loading_nodes: BTreeMap<ShardId, Vec<usize>>,
     pub start_time: Instant,
     pub now: Instant,
 }
@@ -75,22 +78,74 @@ impl NodeChooser<'_> {
     /// Returns attempts for the ascending `shard_indexes`, and removes those that they cover. The
     /// others must wait. Fails if no node can serve some shard.
     pub fn assign_shards(&self, shard_indexes: &mut Vec<usize>) -> Result<Vec<Attempt>> {
-        let mut choices = Vec::with_capacity(shard_indexes.len());
-        for index in std::mem::take(shard_indexes) {
-            match self.choose_node(index)? {
-                Some(choice) => choices.push((index, choice)),
-                None => shard_indexes.push(index),
+        let indexes = std::mem::take(shard_indexes);
+        // In a first round, the same choice is best for adjacent shards with the same owners.
+        let is_same_run = |&left: &usize, &right: &usize| {
+            let shards = [left, right].map(|index| self.shards[index].id);
+            self.attempts.is_empty()
+                && self.routes.have_same_holders(shards)
+                && shards.iter().all(|shard| !self.loading_nodes.contains_key(shard))
+        };
+        let mut runs = Vec::new();
+        for run in indexes.chunk_by(is_same_run) {
+            match self.choose_node(run[0])? {
+                Some(choice) => runs.push((run, choice)),
+                None => shard_indexes.extend(run),
             }
         }
-        Ok(self.create_attempts(choices))
+        if self.attempts.is_empty() {
+            self.remove_costly_parts(&mut runs);
+        }
+        let choices =
+            runs.iter().flat_map(|&(run, choice)| run.iter().map(move |&index| (index, choice)));
+        Ok(self.create_attempts(choices.collect()))
+    }
+
+    /// Gives all shards of a node to other chosen nodes, wherever that costs less than its part.
+    fn remove_costly_parts(&self, runs: &mut [(&[usize], Choice)]) {
+        let mut nodes = runs.iter().map(|(_, (node, _))| *node).sorted().dedup().collect_vec();
+        let shards_per_part = self.shards.len() as f64 / nodes.len() as f64;
+        nodes.sort_by(|&left, &right| self.costs[right].total_cmp(&self.costs[left]));
+        for node in nodes.clone() {
+            let offsets = runs.iter().positions(|(_, choice)| choice.0 == node);
+            let find_alternative = |offset: usize| {
+                let (run, (_, availability)) = runs[offset];
+                let owners = self.routes.list_owners(self.shards[run[0]].id);
+                let others = owners.filter(|other| *other != node && nodes.contains(other));
+                Some((
+                    offset,
+                    self.choose_among(run[0], others).filter(|other| other.1 <= availability)?,
+                ))
+            };
+            let Some(alternatives) = offsets.map(find_alternative).collect::<Option<Vec<_>>>()
+            else {
+                continue;
+            };
+            let increases = alternatives.iter().map(|&(offset, (other, _))| {
+                runs[offset].0.len() as f64 * (self.costs[other] - self.costs[node])
+            });
+            if increases.sum::<f64>() < PART_COST * shards_per_part {
+                nodes.retain(|&other| other != node);
+                alternatives.into_iter().for_each(|(offset, choice)| runs[offset].1 = choice);
+            }
+        }
     }
 
     /// Returns attempts that repeat `shard_indexes` on other replicas, unless one of them has no
-    /// responsive replica left. A hedge to a stalled node would only lengthen its queue.
-    pub fn plan_hedge(&self, shard_indexes: &[usize]) -> Option<Vec<Attempt>> {
+    /// replica left that responds, and usually within `max_delay`. A hedge to a stalled or slow node
+    /// would only lengthen its queue.
+    pub fn plan_hedge(
+        &self,
+        shard_indexes: &[usize],
+        max_delay: Option<Duration>,
+    ) -> Option<Vec<Attempt>> {
+        let is_slow = |node_index: usize| {
+            let delay = self.routes.nodes[node_index].delay.lock();
+            max_delay.is_some_and(|max_delay| delay.exceeds(max_delay, self.now))
+        };
         let choose = |&index: &usize| match self.choose_owner(index)? {
             (_, Availability::Late | Availability::Unreachable) => None,
-            choice => Some((index, choice)),
+            choice => (!is_slow(choice.0)).then_some((index, choice)),
         };
         Some(self.create_attempts(shard_indexes.iter().map(choose).collect::<Option<_>>()?))
     }
@@ -129,6 +184,11 @@ impl NodeChooser<'_> {
             if self.routes.is_unready[node_index] {
                 availability = availability.max(Availability::Recovering);
             }
+            let loading_nodes = self.loading_nodes.get(&self.shards[shard_index].id);
+            if loading_nodes.is_some_and(|nodes| nodes.contains(&node_index)) {
+                // The load may have ended, so the part does not wait for it unless it is refused.
+                availability = availability.max(Availability::Late);
+            }
             for attempt in
                 self.list_history(shard_index).filter(|attempt| Arc::ptr_eq(&attempt.node, node))
             {
@@ -140,24 +200,13 @@ impl NodeChooser<'_> {
             }
             Some((node_index, availability))
         };
-        let is_better = |other: Choice, preferred: Choice| match other.1 == preferred.1 {
-            true => should_shed(
-                self.shards[shard_index].id,
-                self.costs[preferred.0],
-                self.costs[other.0],
-            ),
-            false => other.1 < preferred.1,
-        };
-        nodes
-            .filter_map(evaluate_node)
-            .reduce(|best, other| if is_better(other, best) { other } else { best })
+        nodes.filter_map(evaluate_node).min_by(|left, right| {
+            left.1.cmp(&right.1).then(self.costs[left.0].total_cmp(&self.costs[right.0]))
+        })
     }
 
     fn choose_owner(&self, shard_index: usize) -> Option<Choice> {
-        self.choose_among(
-            shard_index,
-            self.routes.list_owners(self.shards[shard_index].id, self.group_index),
-        )
+        self.choose_among(shard_index, self.routes.list_owners(self.shards[shard_index].id))
     }
 
     /// Returns the best node that has not been tried, `None` if the request should wait, or an error

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -19,7 +20,6 @@ use tokio::time::{Instant, timeout_at};
 use super::metrics;
 use super::remote_node::{PendingMessage, RemoteNode};
 use super::reply_budget::ReplyBudget;
-use super::routes::Routes;
 use super::traffic_class::TrafficClass;
 use crate::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 
@@ -36,20 +36,13 @@ pub(super) type Delivery<T> = (PartResult<T>, Duration);
 pub(super) struct OutgoingPart<O: Operation> {
     pub node: Arc<RemoteNode>,
     pub part: Part<O>,
-    pub shard_count: usize,
     pub sender: oneshot::Sender<Delivery<O::Output>>,
-}
-
-#[derive(Default)]
-struct GroupChoice {
-    last_index: usize,
-    /// The search group of the message batch that has not left yet.
-    batch_index: Option<usize>,
 }
 
 pub(super) struct MessageBatcher<O: Operation> {
     queue: mpsc::UnboundedSender<Vec<OutgoingPart<O>>>,
-    group_choice: Arc<Mutex<GroupChoice>>,
+    batch_count: Arc<AtomicU64>,
+    bulk_request_count: AtomicU64,
     bulk_budget: ReplyBudget,
 }
 
@@ -57,33 +50,18 @@ impl<O: Operation> MessageBatcher<O> {
     /// `traffic_class` is that of the parts that are not bulk.
     pub fn start(traffic_class: TrafficClass, message_interval: Duration) -> Self {
         let (queue, receiver) = mpsc::unbounded_channel();
-        let group_choice: Arc<Mutex<_>> = Arc::default();
-        tokio::spawn(send_batches(traffic_class, message_interval, receiver, group_choice.clone()));
-        Self { queue, group_choice, bulk_budget: ReplyBudget::default() }
+        let (batch_count, bulk_request_count) = <(Arc<AtomicU64>, _)>::default();
+        tokio::spawn(send_batches(traffic_class, message_interval, receiver, batch_count.clone()));
+        Self { queue, batch_count, bulk_request_count, bulk_budget: ReplyBudget::default() }
     }
 
-    /// Chooses the group with the least pending work for each node, rotating among equals. All
-    /// requests of one message batch get the same group.
-    pub fn choose_group(
-        &self,
-        Routes { groups, nodes, .. }: &Routes,
-        traffic_class: TrafficClass,
-    ) -> usize {
-        let (choice, group_count) = (&mut *self.group_choice.lock(), groups.len());
-        if let Some(index) = choice.batch_index.filter(|_| !traffic_class.is_bulk()) {
-            return index;
+    /// Returns the number from which a request chooses its replicas. All requests of one message
+    /// batch get the same, so that they share their messages.
+    pub fn get_draw_number(&self, traffic_class: TrafficClass) -> u64 {
+        match traffic_class.is_bulk() {
+            true => self.bulk_request_count.fetch_add(1, Ordering::Relaxed),
+            false => self.batch_count.load(Ordering::Relaxed),
         }
-        let get_load = |&index: &usize| {
-            let counts = groups[index]
-                .iter()
-                .map(|&node| nodes[node].count_pending_shards(traffic_class) << 8);
-            counts.sum::<usize>().checked_div(groups[index].len()).unwrap_or(usize::MAX)
-        };
-        let indexes = (1..=group_count).map(|offset| (choice.last_index + offset) % group_count);
-        choice.last_index = indexes.min_by_key(get_load).unwrap_or_default();
-        choice.batch_index =
-            choice.batch_index.or((!traffic_class.is_bulk()).then_some(choice.last_index));
-        choice.last_index
     }
 
     /// Adds `parts` to the next message batch, or sends each by itself if `traffic_class` is bulk.
@@ -107,7 +85,7 @@ async fn send_batches<O: Operation>(
     traffic_class: TrafficClass,
     message_interval: Duration,
     mut queue: mpsc::UnboundedReceiver<Vec<OutgoingPart<O>>>,
-    group_choice: Arc<Mutex<GroupChoice>>,
+    batch_count: Arc<AtomicU64>,
 ) {
     let (mut calls, mut next_batch_time) = (JoinSet::new(), Instant::now());
     while let Some(mut parts) = queue.recv().await {
@@ -116,7 +94,7 @@ async fn send_batches<O: Operation>(
             let all_replies = async { while calls.join_next().await.is_some() {} };
             timeout_at(next_batch_time, all_replies).await.ok();
         }
-        group_choice.lock().batch_index = None;
+        batch_count.fetch_add(1, Ordering::Relaxed);
         parts.extend(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
         let mut messages: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
@@ -138,15 +116,14 @@ fn send_message<O: Operation>(
     parts: Vec<OutgoingPart<O>>,
 ) -> impl Future<Output = ()> {
     let node = parts[0].node.clone();
-    let shard_count = parts.iter().map(|part| part.shard_count).sum();
-    let mut pending = Some(PendingMessage::new(node.clone(), traffic_class, shard_count));
+    let mut pending = Some(PendingMessage::new(node.clone(), traffic_class, parts.len()));
     let (parts, senders): (Vec<_>, Vec<_>) =
         parts.into_iter().map(|outgoing| (outgoing.part, Some(outgoing.sender))).unzip();
     async move {
         let senders = Mutex::new(senders);
         let deliver_replies = |mut replies: PartReplies<O::Output>, payload| {
             if let Some(pending) = pending.take() {
-                pending.record_reply(replies.service_time + replies.backlog);
+                pending.record_reply(replies.backlog);
             }
             replies.restore_payload::<O>(payload);
             for (index, result) in replies.results {

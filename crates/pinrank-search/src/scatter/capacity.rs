@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
+use pinrank_core::{Error, ErrorCode, NodeId, Result, TableId, TableSchema};
 use pinrank_table::{PatchedTable, SegmentRef};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
@@ -121,7 +121,7 @@ impl SearchCluster {
         let answers = self.request_capacities(&routes, &assignment, table).await;
         let checks = self.check_each_group(&routes, &assignment, &answers, table).await;
         let outcome = checks.and_then(|checks| {
-            combine_checks(&checks)?;
+            combine_checks(&checks).map_err(|error| defer_refusal(error, &routes))?;
             // Two writes can each be the first in another group.
             Ok(!checks.iter().any(|check| check.is_contended && check.refusal.is_none()))
         });
@@ -247,6 +247,17 @@ fn list_live_groups<'a>(routes: &Routes, assignment: &'a Assignment) -> Vec<&'a 
         groups.retain(is_live);
     }
     groups
+}
+
+/// A refusal is final for the write's request ID, but a node that returns may bring the memory.
+fn defer_refusal(error: Error, routes: &Routes) -> Error {
+    let mut members = routes.assignment.groups.iter().flat_map(|group| group.members.keys());
+    match members.any(|&node_id| routes.find_index(node_id).is_none()) {
+        true if error.code == ErrorCode::InvalidArgument => {
+            Error::unavailable(format!("a search node is down, and {}", error.message))
+        }
+        _ => error,
+    }
 }
 
 fn combine_checks(checks: &[GroupCheck]) -> Result<()> {

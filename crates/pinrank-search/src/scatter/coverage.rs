@@ -3,6 +3,7 @@
 //! Work is repeated in only three cases: a node refused it, a node is late and the hedge budget
 //! allows it, or a node is presumed dead. See journal/search-routing.md.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use super::attempts::{Attempt, AttemptState, NodeChooser};
 use super::batcher::{Delivery, MessageBatcher, OutgoingPart};
 use super::metrics;
 use super::remote_node::{Availability, RemoteNode};
+use super::replica_choice::{NodeLoad, compute_node_costs};
 use super::routes::RouteCache;
 use super::traffic_class::TrafficClass;
 use crate::SearchConfig;
@@ -67,7 +69,7 @@ pub(super) struct Scatterer<O: Operation> {
 struct Progress<'a, T> {
     request: ScatterRequest<'a>,
     start_time: Instant,
-    group_index: usize,
+    draw_number: u64,
     is_covered: Vec<bool>,
     uncovered_count: usize,
     unassigned: Vec<usize>,
@@ -104,16 +106,13 @@ impl<O: Operation> Scatterer<O> {
             return Ok(Vec::new());
         }
         self.get_hedge_budget(traffic_class).record_request();
-        let group_index = match self.prefers_first_group {
-            true => 0,
-            false => self.batcher.choose_group(&*self.routes.get_routes()?, traffic_class),
-        };
+        let draw_number = self.batcher.get_draw_number(traffic_class);
         let (start_time, mut deliveries, mut sent_count) =
             (Instant::now(), FuturesUnordered::new(), 0);
         let mut progress = Progress {
             request,
             start_time,
-            group_index,
+            draw_number,
             is_covered: vec![false; shard_count],
             uncovered_count: shard_count,
             unassigned: (0..shard_count).collect(),
@@ -131,8 +130,7 @@ impl<O: Operation> Scatterer<O> {
                 let (request_id, waits_for_loads) = (get_request_id(), attempt.waits_for_loads);
                 let part = Part { request_id, snapshot, selection, waits_for_loads, operation };
                 let (sender, receiver) = oneshot::channel();
-                let (node, shard_count) = (attempt.node.clone(), attempt.shard_indexes.len());
-                parts.push(OutgoingPart { node, part, shard_count, sender });
+                parts.push(OutgoingPart { node: attempt.node.clone(), part, sender });
                 deliveries.push(receiver.map(move |delivery| (index, delivery)));
             }
             sent_count = progress.attempts.len();
@@ -183,28 +181,35 @@ impl<O: Operation> Scatterer<O> {
     }
 
     fn create_chooser<'a>(&self, progress: &'a Progress<O::Output>) -> Result<NodeChooser<'a>> {
-        let Progress { ref request, ref attempts, start_time, group_index, .. } = *progress;
+        let Progress { ref request, ref attempts, start_time, draw_number, .. } = *progress;
         let (routes, shards, now) = (self.routes.get_routes()?, request.shards, Instant::now());
         let availabilities = routes
             .nodes
             .iter()
             .map(|node| self.get_availability(node, request.traffic_class, now))
             .collect();
-        // A take or a lookup does not wait in the queue.
-        let is_queued =
-            matches!(request.traffic_class, TrafficClass::Search | TrafficClass::BulkScan)
-                && !self.prefers_first_group;
-        let costs = routes
-            .nodes
-            .iter()
-            .map(|node| node.delay.lock().get_cost(now).filter(|_| is_queued))
-            .collect();
+        let costs = if self.prefers_first_group {
+            routes.group_indexes.iter().map(|&group_index| group_index as f64).collect()
+        } else {
+            // A take or a lookup does not wait in the queue.
+            let is_queued =
+                matches!(request.traffic_class, TrafficClass::Search | TrafficClass::BulkScan);
+            let loads = (routes.nodes.iter())
+                .map(|node| if is_queued { node.get_load(now) } else { NodeLoad::default() });
+            compute_node_costs(&loads.collect_vec(), &routes.group_indexes, draw_number)
+        };
+        let mut loading_nodes = BTreeMap::<_, Vec<_>>::new();
+        for (index, node) in routes.nodes.iter().enumerate() {
+            for shard in node.list_loading_shards(now) {
+                loading_nodes.entry(shard).or_default().push(index);
+            }
+        }
         Ok(NodeChooser {
             routes,
             shards,
             attempts,
-            group_index,
             availabilities,
+            loading_nodes,
             costs,
             start_time,
             now,
@@ -264,8 +269,11 @@ impl<O: Operation> Scatterer<O> {
                 progress.unassigned.extend(uncovered);
             } else {
                 let share = uncovered.len() as f64 / progress.request.shards.len() as f64;
-                let Some(hedges) = (self.create_chooser(progress)?.plan_hedge(&uncovered))
-                    .filter(|_| self.get_hedge_budget(traffic_class).try_spend(share, now))
+                // Only a search waits for the queue that the nodes' delays describe.
+                let max_delay = (traffic_class == TrafficClass::Search).then_some(age);
+                let Some(hedges) =
+                    (self.create_chooser(progress)?.plan_hedge(&uncovered, max_delay))
+                        .filter(|_| self.get_hedge_budget(traffic_class).try_spend(share, now))
                 else {
                     continue;
                 };
@@ -307,6 +315,9 @@ impl<T> Progress<'_, T> {
             Err(Refusal::Loading(mut ids)) => {
                 if ids.is_empty() {
                     ids.extend(part_shards.map(|shard| shard.id));
+                } else if self.request.traffic_class == TrafficClass::Search {
+                    // Other classes often read older versions, whose segments say nothing of the latest.
+                    attempt.node.record_loading_shards(&ids, Instant::now());
                 }
                 Refusal::Loading(ids)
             }

@@ -13,10 +13,10 @@ mod preload;
 mod quota;
 mod rank;
 mod remote_node;
+mod replica_choice;
 mod reply_budget;
 mod routes;
 mod rows;
-mod shedding;
 #[cfg(test)]
 mod tests;
 mod traffic_class;

@@ -80,7 +80,7 @@ impl Preloader for SearchCluster {
         while let Ok(routes) = self.state.routes.get_routes() {
             let loads = (added.iter())
                 .flat_map(|&segment| {
-                    routes.list_owners(segment.shard, 0).map(move |owner| (owner, segment))
+                    routes.list_owners(segment.shard).map(move |owner| (owner, segment))
                 })
                 .filter(|(owner, segment)| {
                     requested.insert((routes.nodes[*owner].id, segment.file.id))
@@ -127,7 +127,7 @@ impl Preloader for SearchCluster {
             .iter()
             .filter_map(|&item| Some((snapshot.find_segment(item.0)?.segment.shard, item)));
         let loads = shards
-            .flat_map(|(shard, item)| routes.list_owners(shard, 0).map(move |owner| (owner, item)));
+            .flat_map(|(shard, item)| routes.list_owners(shard).map(move |owner| (owner, item)));
         start_preloads(&routes, loads.unique().collect(), |files| PreloadPatchFiles {
             schema: snapshot.schema.clone(),
             files,

@@ -1,5 +1,6 @@
 //! One search node as a coordinator sees it: its unanswered messages and its health.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,13 +9,17 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, NodeId, Result};
 use pinrank_rpc::policy::PeerState;
 use pinrank_rpc::{Request, RpcClient};
+use pinrank_table::ShardId;
 use tokio::time::Instant;
 
-use super::shedding::DelayEstimate;
+use super::replica_choice::{DelayEstimate, NodeLoad};
 use super::traffic_class::{ClassLatencies, TrafficClass};
 
 /// A load takes as long as it takes. Pings detect a failed node long before this.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Searches avoid a shard that a node is loading for this long, and then ask it again. A refusal costs a
+/// search a round trip, and a load takes seconds.
+const LOADING_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Whether a node can serve a shard now, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +41,8 @@ pub(super) struct RemoteNode {
     pub rpc_client: RpcClient,
     pub latencies: Arc<ClassLatencies>,
     pub delay: Mutex<DelayEstimate>,
+    /// The shards that the node has refused because it was loading them, and when it last did.
+    pub loading_shards: Mutex<BTreeMap<ShardId, Instant>>,
     pub activities: [Mutex<ClassActivity>; TrafficClass::COUNT],
     /// Whether its membership has ended. It may still answer pings, but learns of no new version.
     pub has_left: AtomicBool,
@@ -43,63 +50,94 @@ pub(super) struct RemoteNode {
 
 #[derive(Default)]
 pub(super) struct ClassActivity {
-    /// The shards of the messages that have had no reply.
-    pending_shard_count: usize,
-    /// When the node last replied or, if that is later, was sent a message while none was pending.
-    silence_start: Option<Instant>,
+    /// When the messages that have had no reply were sent, in ascending order.
+    send_times: VecDeque<Instant>,
+    /// The parts of those messages.
+    part_count: usize,
+    /// The node is late once this is older than the limit of the traffic class.
+    wait_start: Option<Instant>,
 }
 
 /// Counts a message as unanswered until it is dropped.
 pub(super) struct PendingMessage {
     node: Arc<RemoteNode>,
     traffic_class: TrafficClass,
-    shard_count: usize,
+    part_count: usize,
     send_time: Instant,
+    is_answered: bool,
 }
 
 impl PendingMessage {
-    pub fn new(node: Arc<RemoteNode>, traffic_class: TrafficClass, shard_count: usize) -> Self {
-        let (send_time, mut activity) =
-            (Instant::now(), node.activities[traffic_class as usize].lock());
-        if activity.pending_shard_count == 0 {
-            activity.silence_start = Some(send_time);
+    pub fn new(node: Arc<RemoteNode>, traffic_class: TrafficClass, part_count: usize) -> Self {
+        let mut activity = node.activities[traffic_class as usize].lock();
+        let send_time = Instant::now();
+        if activity.send_times.is_empty() {
+            activity.wait_start = Some(send_time);
         }
-        activity.pending_shard_count += shard_count;
+        activity.send_times.push_back(send_time);
+        activity.part_count += part_count;
         drop(activity);
-        Self { node, traffic_class, shard_count, send_time }
+        Self { node, traffic_class, part_count, send_time, is_answered: false }
     }
 
-    /// `delay` is the time that the node says a part takes on it.
-    pub fn record_reply(self, delay: Duration) {
-        let (Self { node, traffic_class, send_time, .. }, now) = (&self, Instant::now());
-        node.activities[*traffic_class as usize].lock().silence_start = Some(now);
-        node.latencies.record_latency(*traffic_class, now - *send_time);
-        if *traffic_class == TrafficClass::Search {
-            node.delay.lock().record_delay(delay, now);
+    /// `backlog` is the time that the node needs for its waiting searches.
+    pub fn record_reply(mut self, backlog: Duration) {
+        let (node, traffic_class, now) = (self.node.clone(), self.traffic_class, Instant::now());
+        let latency = now - self.send_time;
+        node.latencies.record_latency(traffic_class, latency);
+        self.is_answered = true;
+        drop(self);
+        let mut wait_start = now;
+        let activity = &mut *node.activities[traffic_class as usize].lock();
+        if traffic_class == TrafficClass::Search {
+            node.delay.lock().record_delay(latency + backlog, now);
+            // A continuous scan answers several times in each cycle. So half of the limit without a
+            // reply is a stall, if a message is then older than the whole limit.
+            let oldest_time = activity.send_times.front().copied().unwrap_or(now);
+            wait_start = oldest_time.max(now - node.latencies.get_limit(traffic_class) / 2);
         }
+        activity.wait_start = Some(wait_start);
     }
 }
 
 impl Drop for PendingMessage {
     fn drop(&mut self) {
-        self.node.activities[self.traffic_class as usize].lock().pending_shard_count -=
-            self.shard_count;
+        if !self.is_answered && self.traffic_class == TrafficClass::Search {
+            let now = Instant::now();
+            self.node.delay.lock().record_cancellation(now - self.send_time, now);
+        }
+        let ClassActivity { send_times, part_count, .. } =
+            &mut *self.node.activities[self.traffic_class as usize].lock();
+        *part_count -= self.part_count;
+        send_times.remove(send_times.partition_point(|&time| time < self.send_time));
     }
 }
 
 impl RemoteNode {
-    pub fn count_pending_shards(&self, traffic_class: TrafficClass) -> usize {
-        self.activities[traffic_class as usize].lock().pending_shard_count
+    pub fn get_load(&self, now: Instant) -> NodeLoad {
+        let pending_part_count = self.activities[TrafficClass::Search as usize].lock().part_count;
+        NodeLoad { delay_cost: self.delay.lock().get_cost(now), pending_part_count }
+    }
+
+    pub fn record_loading_shards(&self, shards: &[ShardId], now: Instant) {
+        self.loading_shards.lock().extend(shards.iter().map(|&shard| (shard, now)));
+    }
+
+    /// Lists the shards that the node has recently refused because it was loading them.
+    pub fn list_loading_shards(&self, now: Instant) -> Vec<ShardId> {
+        let shards = &mut *self.loading_shards.lock();
+        shards.retain(|_, time| now - *time < LOADING_RETRY_DELAY);
+        shards.keys().copied().collect()
     }
 
     /// Returns the availability for the shards that the node holds. A node with a long queue keeps
     /// replying, so it is not late: repeating its parts would only lengthen other queues.
     pub fn get_availability(&self, traffic_class: TrafficClass, now: Instant) -> Availability {
         let is_late = |traffic_class: TrafficClass| {
-            let ClassActivity { pending_shard_count, silence_start } =
-                *self.activities[traffic_class as usize].lock();
-            pending_shard_count > 0
-                && silence_start
+            let ClassActivity { send_times, wait_start, .. } =
+                &*self.activities[traffic_class as usize].lock();
+            !send_times.is_empty()
+                && wait_start
                     .is_some_and(|start| now - start > self.latencies.get_limit(traffic_class))
         };
         // Searches notice a stall first. But it costs a bulk scan less than repeating it would.
@@ -153,6 +191,7 @@ mod tests {
             rpc_client: create_client(),
             latencies: Arc::default(),
             delay: Mutex::default(),
+            loading_shards: Mutex::default(),
             activities: Default::default(),
             has_left: false.into(),
         })
@@ -166,19 +205,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn silence_makes_a_node_late_but_a_long_queue_does_not() {
         let node = create_node();
-        // The other nodes answer in 20 ms, so the limit of a silence is 40 ms.
+        // The other nodes answer in 20 ms, so the limit is 40 ms.
         (0..200).for_each(|_| {
             node.latencies.record_latency(TrafficClass::Search, Duration::from_millis(20))
         });
         let mut messages = Vec::from_iter(
             (0..11).map(|_| PendingMessage::new(node.clone(), TrafficClass::Search, 1)),
         );
+        assert!(!is_late_after(&node, 39) && is_late_after(&node, 41));
         for message in messages.drain(1..) {
-            advance(Duration::from_millis(30)).await;
+            advance(Duration::from_millis(18)).await;
             assert!(!is_late_after(&node, 0));
             message.record_reply(Duration::from_millis(400));
         }
-        assert!(!is_late_after(&node, 40) && is_late_after(&node, 60));
+        assert!(!is_late_after(&node, 20) && is_late_after(&node, 30));
         drop(messages);
         assert!(!is_late_after(&node, 60));
     }

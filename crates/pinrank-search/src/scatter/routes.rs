@@ -12,7 +12,7 @@ use pinrank_table::ShardId;
 
 use super::remote_node::RemoteNode;
 use super::traffic_class::ClassLatencies;
-use crate::placement::{Assignment, AssignmentWatch};
+use crate::placement::{Assignment, AssignmentWatch, Group};
 
 /// Compaction jobs reach hundreds of workers in turn, and the catalog sends every move of a shard to
 /// each one that still watches.
@@ -32,13 +32,21 @@ pub(super) struct Routes {
     owners: Vec<Vec<Option<u16>>>,
     /// The members of each group.
     pub groups: Vec<Vec<usize>>,
+    /// The group of each node. One that is a member of none has 0.
+    pub group_indexes: Vec<usize>,
 }
 
 impl Routes {
-    /// Lists the owners of `shard`, starting with the one in group `group_index`.
-    pub fn list_owners(&self, shard: ShardId, group_index: usize) -> impl Iterator<Item = usize> {
-        let groups = self.owners.iter().cycle().skip(group_index).take(self.owners.len());
-        groups.filter_map(move |owners| owners[shard.get_index()].map(usize::from))
+    pub fn list_owners(&self, shard: ShardId) -> impl Iterator<Item = usize> {
+        self.owners.iter().filter_map(move |owners| owners[shard.get_index()].map(usize::from))
+    }
+
+    /// Returns whether two shards have the same owners, and neither is moving.
+    pub fn have_same_holders(&self, [left, right]: [ShardId; 2]) -> bool {
+        (self.owners.iter().zip(&self.assignment.groups)).all(|(owners, Group { moves, .. })| {
+            owners[left.get_index()] == owners[right.get_index()]
+                && !(moves.contains_key(&left) || moves.contains_key(&right))
+        })
     }
 
     /// Lists the owners of `shard` and the targets of its moves, with repetitions.
@@ -109,6 +117,7 @@ impl RouteCache {
                     rpc_client: self.rpc_client.clone(),
                     latencies: self.latencies.clone(),
                     delay: Mutex::default(),
+                    loading_shards: Mutex::default(),
                     activities: Default::default(),
                     has_left: false.into(),
                 })
@@ -130,6 +139,9 @@ impl RouteCache {
             routes.owners.push(owners);
             routes.groups.push(members);
         }
+        let find_group = |index| routes.groups.iter().position(|members| members.contains(&index));
+        routes.group_indexes =
+            (0..routes.nodes.len()).map(|index| find_group(index).unwrap_or(0)).collect();
         routes
     }
 }

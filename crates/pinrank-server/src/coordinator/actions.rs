@@ -125,7 +125,7 @@ impl Coordinator {
 
             GetClusterStatus(_) => status::get_cluster_status(context).await,
             DrainNode(action) => status::drain_node(context, action.node_id).await.map(|()| Empty {}),
-            CancelDrain(action) => tables.storage().cancel_drain(action.node_id).await.map(|()| Empty {}),
+            CancelDrain(action) => status::cancel_drain(context, action.node_id).await.map(|()| Empty {}),
             DeclareNodeDestroyed(action) => status::declare_node_destroyed(context, action.node_id).await.map(|()| Empty {}),
             DeclareUnknownNodesDestroyed(_) => tables.storage().declare_unknown_nodes_destroyed().await.map(|()| Empty {}),
             RemoveNode(action) => status::remove_node(context, action.node_id).await.map(|()| Empty {}),

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use pinrank_catalog::{FormatLevel, NodeInfo, Zone, encode_value};
 use pinrank_core::{ClusterId, Error, Result};
 use pinrank_rpc::RpcClient;
+use pinrank_search::{SearchReplication, get_search_replication};
 use pinrank_storage::StorageStatus;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::node::NodeMonitor;
 use self::node::{GetNodeStatus, NodeStatus};
 use self::problems::{Problem, State, find_problems};
-pub(crate) use self::registry::{declare_node_destroyed, drain_node, remove_node};
+pub(crate) use self::registry::{cancel_drain, declare_node_destroyed, drain_node, remove_node};
 use crate::context::NodeContext;
 
 pub(crate) const NODE_STATUS_METHOD: &str = <GetNodeStatus as pinrank_rpc::Request>::METHOD;
@@ -80,6 +81,7 @@ struct ClusterStatus {
     nodes: Vec<MemberStatus>,
     down_nodes: Vec<NodeInfo>,
     storage: StorageStatus,
+    search: SearchReplication,
 }
 
 /// A member of the cluster. `status` is null if the node did not answer.
@@ -127,7 +129,9 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
         tracing::warn!(%summary, "cannot publish the cluster's state");
     }
     let statuses = nodes.iter().flat_map(|member| &member.status);
+    let members = Vec::from_iter(nodes.iter().map(|member| &member.node));
     Ok(ClusterStatus {
+        search: get_search_replication(context.tables.catalog(), &members).await?,
         state: summary.get_state(),
         problems,
         cluster_id: context.cluster_id,

@@ -2,21 +2,56 @@
 
 use std::collections::HashSet;
 
-use pinrank_catalog::{Compare, KeyValue, NODE_PREFIX, NodeInfo, Operation, Transaction};
+use pinrank_catalog::{
+    Compare, FormatLevel, KeyValue, NODE_PREFIX, NodeInfo, Operation, Transaction,
+};
 use pinrank_core::{Error, ErrorCode, NodeId, Result};
+use pinrank_search::set_search_drain;
 
 use crate::context::NodeContext;
 
 /// Drains a node. Too few remaining workers refuse the drain of a running one, so the view must be current.
 pub(crate) async fn drain_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
     context.membership.resolve_liveness(node_id).await?;
-    context.tables.storage().drain_node(node_id).await
+    let (has_search_role, has_fetch_role) = read_roles(context, node_id).await?;
+    if has_search_role && !has_fetch_role {
+        return set_search_drain(context.tables.catalog(), node_id, true).await.map(drop);
+    }
+    context.tables.storage().drain_node(node_id).await?;
+    drain_search_role(context, node_id, has_search_role).await
+}
+
+/// Lets a node hold files and shards again.
+pub(crate) async fn cancel_drain(context: &NodeContext, node_id: NodeId) -> Result<()> {
+    set_search_drain(context.tables.catalog(), node_id, false).await?;
+    let (has_search_role, _) = read_roles(context, node_id).await?;
+    match context.tables.storage().cancel_drain(node_id).await {
+        Err(error) if error.code == ErrorCode::NotFound && has_search_role => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Returns whether a listed node has the search role, and whether it has the fetch role.
+async fn read_roles(context: &NodeContext, node_id: NodeId) -> Result<(bool, bool)> {
+    let entry = context.tables.catalog().get(&format!("{NODE_PREFIX}{node_id}")).await?;
+    let node: Option<NodeInfo> = entry.map(|entry| entry.decode()).transpose()?;
+    Ok(node.map_or((false, false), |node| (node.roles.search, node.roles.fetch)))
+}
+
+/// Before an upgrade is finalized, the node keeps its shards, as it would under release 0.2.0.
+async fn drain_search_role(context: &NodeContext, node_id: NodeId, has_role: bool) -> Result<()> {
+    let catalog = context.tables.catalog();
+    if has_role && catalog.read_format_level().await? >= FormatLevel::RELEASE_0_3 {
+        set_search_drain(catalog, node_id, true).await?;
+    }
+    Ok(())
 }
 
 /// Declares that the disk of a node that is down is destroyed, and forgets the node.
 pub(crate) async fn declare_node_destroyed(context: &NodeContext, node_id: NodeId) -> Result<()> {
     context.membership.resolve_liveness(node_id).await?;
     let has_storage_record = context.tables.storage().declare_node_destroyed(node_id).await?;
+    drain_search_role(context, node_id, read_roles(context, node_id).await?.0).await?;
     match remove_node(context, node_id).await {
         Err(error) if error.code == ErrorCode::NotFound && has_storage_record => Ok(()),
         outcome => outcome,

@@ -67,7 +67,7 @@ pub enum ClientCommand {
     Gc(Invocation<table::GcCommand>),
     /// Print the cluster's state, problems and nodes. Exits with 3 if degraded, and 4 if failing.
     Status(Invocation<status::StatusCommand>),
-    /// Move a fetch worker's files to the other workers. Erasures still wait for its disk.
+    /// Move a node's files and shards to the other nodes. Erasures still wait for its disk.
     Drain(Invocation<status::DrainCommand>),
     /// Declare that a stopped node's disk is destroyed, so that erasures finish without it.
     ///

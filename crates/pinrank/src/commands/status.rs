@@ -26,7 +26,7 @@ const FAILING_EXIT_STATUS: u8 = 4;
 
 #[derive(Args)]
 pub struct StatusCommand {
-    /// First wait until every file has all its replicas, spread over the zones, no worker is draining and every etcd member
+    /// First wait until every file and shard has all its replicas, spread over the zones, no node is draining and every etcd member
     /// votes. The exit status then ignores the state
     #[arg(long)]
     wait_replicated: bool,
@@ -39,7 +39,7 @@ pub struct StatusCommand {
 pub struct DrainCommand {
     /// The node's ID, as `status` prints it
     node_id: NodeId,
-    /// Let the worker hold files again, and withdraw a `declare-destroyed`
+    /// Let the node hold files and shards again, and withdraw a `declare-destroyed`
     #[arg(long)]
     cancel: bool,
 }
@@ -69,7 +69,7 @@ impl StatusCommand {
             let outcome =
                 timeout(Duration::from_secs(seconds), wait_until_replicated(&client)).await;
             outcome.ok().with_context(|| {
-                format!("the files are not fully replicated after {seconds} s, or an etcd member is down")
+                format!("the files or shards are not fully replicated after {seconds} s, or an etcd member is down")
             })??
         } else {
             client.call_action(&GetClusterStatus {}).await?
@@ -121,6 +121,8 @@ async fn wait_until_replicated(client: &Client) -> Result<Value> {
         match client.call_action(&GetClusterStatus {}).await {
             Ok(status)
                 if is_replicated(&status["storage"], wait_duration)
+                    // A coordinator of release 0.2.0 omits it.
+                    && status["search"]["is_replicated"] != false
                     && !is_catalog_member_down(&status) =>
             {
                 return Ok(status);
@@ -159,6 +161,7 @@ fn summarize_cluster(status: &Value) -> Value {
         "store": storage["store"],
         "replica_count": storage["replica_count"],
         "is_replicated": storage["is_replicated"],
+        "search_blockers": status["search"]["blockers"],
         "nodes": Vec::from_iter(down_nodes.chain(members)),
     });
     for (name, value) in storage["replication"].as_object().into_iter().flatten() {

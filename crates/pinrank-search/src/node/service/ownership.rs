@@ -30,7 +30,7 @@ pub(crate) struct OwnershipTracker {
 
 impl OwnershipTracker {
     /// Follows the assignment and the tables' latest versions. Never returns.
-    pub async fn run(self: Arc<Self>, is_ready: watch::Sender<bool>) {
+    pub async fn run(self: Arc<Self>) {
         let (mut assignments, mut heads) = (self.assignment.subscribe(), self.heads.clone());
         assignments.wait_for(Option::is_some).await.ok();
         let mut sweeps = interval(SWEEP_INTERVAL);
@@ -45,7 +45,6 @@ impl OwnershipTracker {
             // A change abandons the loads that have not started.
             let loads = async {
                 self.load_segments(owned).await;
-                is_ready.send_replace(true);
                 std::future::pending().await
             };
             tokio::select! {

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::SearchService;
 use super::ownership::OwnershipTracker;
-use crate::placement::{GetNodeReport, NodeReport};
+use crate::placement::{Assignment, GetNodeReport, NodeReport};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A table that is unreadable or has been dropped never reaches its listed version.
@@ -28,13 +28,14 @@ impl Recovery {
         Arc::new(Self { service, tracker, is_running: watch::Sender::new(true) })
     }
 
-    /// Catches up now, and again after each absence. Never returns.
-    pub async fn run(self: Arc<Self>) {
+    /// Catches up now, sets `is_ready`, and catches up again after each absence. Never returns.
+    pub async fn run(self: Arc<Self>, is_ready: watch::Sender<bool>) {
         loop {
             while let Err(error) = self.catch_up().await {
                 tracing::debug!(%error, "cannot list the heads of the tables");
                 sleep(RETRY_DELAY).await;
             }
+            is_ready.send_replace(true);
             self.is_running.send_replace(false);
             self.is_running.subscribe().wait_for(|is_running| *is_running).await.ok();
         }
@@ -57,10 +58,10 @@ impl Recovery {
         let (mut assignments, local_id) =
             (self.tracker.assignment.subscribe(), self.tracker.local_id);
         // A node with a new ID may get the shards of its predecessor together with its group.
-        assignments
-            .wait_for(|current| current.as_ref().is_some_and(|value| value.has_member(local_id)))
-            .await
-            .ok();
+        let is_placed = |assignment: &Arc<Assignment>| {
+            assignment.has_member(local_id) || assignment.layout.0.drained_nodes.contains(&local_id)
+        };
+        assignments.wait_for(|current| current.as_ref().is_some_and(is_placed)).await.ok();
         let (latest, mut heads) =
             (self.service.tables.list_heads().await?, self.tracker.heads.clone());
         let has_latest = |heads: &HeadSnapshots| {

@@ -4,26 +4,30 @@
 
 mod model;
 mod run;
+mod scan;
+mod shared_hosts;
 
 use std::time::Duration;
 
 use rand::Rng;
 
-use self::run::{History, Machines, PEAK_RATE, simulate_cluster};
+use self::run::{History, Machines, PEAK_RATE, Topology, simulate_cluster};
 
 /// A fault starts after one second, and ends after three more.
 const FAULT_START_MS: u64 = 1000;
 const FAULT_END_MS: u64 = 4000;
 const MAX_WORK_RATIO: f64 = 1.15;
 
+fn read_variable(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
 /// Asserts that no second repeats much work, and that latency is normal 2 s after the fault.
 async fn simulate_fault(name: &str, apply_faults: impl FnMut(u64, &mut Machines)) -> History {
-    let read_variable =
-        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let node_count = read_variable("PINRANK_SIMULATION_NODES", 16) as usize;
-    let history =
-        simulate_cluster(read_variable("PINRANK_SIMULATION_SEED", 1), node_count, 7, apply_faults)
-            .await;
+    let (seed, topology) =
+        (read_variable("PINRANK_SIMULATION_SEED", 1), Topology::with_small_machines(node_count));
+    let history = simulate_cluster(seed, topology, 7, apply_faults).await;
     let (fault, recovery) = (history.summarize(1..4), history.summarize(6..7));
     println!("{name}: {fault:?}; afterwards p99 {:.0?}", recovery.p99);
     assert!(
@@ -153,17 +157,19 @@ async fn overload_is_answered_at_capacity() {
 /// Near capacity, a queue reacts to shedding only after a delay, so shedding can oscillate.
 #[tokio::test(start_paused = true)]
 async fn uneven_and_noisy_nodes_stay_balanced_near_capacity() {
-    let history = simulate_cluster(1, 14, 7, |elapsed_ms, Machines { nodes, rng, rate, .. }| {
-        *rate = 1.25 * PEAK_RATE;
-        for (index, node) in nodes.iter().enumerate().filter(|_| elapsed_ms % 20 == 0) {
-            let speed = [0.72, 1.3, 0.85, 1.1].get(index).unwrap_or(&1.0);
-            node.machine.set_speed(speed * rng.random_range(0.6..1.4));
-            if rng.random_bool(0.01) {
-                node.machine.pause(Duration::from_millis(rng.random_range(10..40)));
+    let topology = Topology::with_small_machines(14);
+    let history =
+        simulate_cluster(1, topology, 7, |elapsed_ms, Machines { nodes, rng, rate, .. }| {
+            *rate = 1.25 * PEAK_RATE;
+            for (index, node) in nodes.iter().enumerate().filter(|_| elapsed_ms % 20 == 0) {
+                let speed = [0.72, 1.3, 0.85, 1.1].get(index).unwrap_or(&1.0);
+                node.machine.set_speed(speed * rng.random_range(0.6..1.4));
+                if rng.random_bool(0.01) {
+                    node.machine.pause(Duration::from_millis(rng.random_range(10..40)));
+                }
             }
-        }
-    })
-    .await;
+        })
+        .await;
     let report = history.summarize(2..7);
     println!("noisy nodes: {report:?}");
     assert!(report.refused_count == 0 && report.work_ratio <= MAX_WORK_RATIO);

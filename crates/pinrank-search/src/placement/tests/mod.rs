@@ -1,3 +1,5 @@
+mod failures;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -7,8 +9,7 @@ use pinrank_table::{SHARD_COUNT, ShardId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::balance::ShardLoads;
-use super::planner::{ClusterView, plan_assignment};
+use super::planner::{ClusterView, ShardSizes, plan_assignment};
 use super::{Assignment, NodeReport};
 use crate::node::scheduler::speed::SpeedWindow;
 
@@ -96,10 +97,11 @@ impl Model {
     /// Asserts the invariants of a move, and returns how many replicas changed their owner.
     fn run_round(&mut self) -> usize {
         let (shards, previous) = (self.list_shards(), self.assignment.clone());
-        self.view.loads = ShardLoads::default();
-        self.view.loads.add_table(
-            shards.iter().map(|&shard| (shard, self.row_counts[shard.get_index()] as f64 * 128.0)),
-        );
+        self.view.sizes = ShardSizes::default();
+        for &shard in &shards {
+            let row_count = self.row_counts[shard.get_index()];
+            self.view.sizes.add_segment(shard, row_count * 128, row_count as usize);
+        }
         for (node, (_, report)) in &mut self.view.live_nodes {
             report.loaded_shards = shards
                 .iter()
@@ -128,6 +130,7 @@ impl Model {
         assert!(
             moves
                 .filter(|(_, pending)| !pending.is_substitute)
+                .filter(|(shard, _)| self.row_counts[shard.get_index()] >= SEGMENT_ROW_COUNT)
                 .map(|(_, pending)| pending.target)
                 .all_unique()
         );
@@ -189,16 +192,46 @@ fn groups_follow_the_configuration_or_the_node_count() {
 }
 
 #[test]
-fn commits_balance_rows_by_speed_and_scatter_their_replicas_without_moves() {
+fn commits_balance_rows_by_speed_without_moves() {
     let mut model = Model::new((0..34).map(|index| if index % 6 == 0 { 0.6 } else { 1.0 }), 312);
     assert_eq!(model.settle(), 0);
     assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
+}
+
+#[test]
+fn each_node_shares_half_of_its_rows_with_each_of_two_neighbours() {
+    let model = Model::new([1.0; 16], 192);
     let [first, second] = &model.assignment.groups[..] else { panic!("expected two groups") };
-    let pairs = model
-        .list_shards()
-        .into_iter()
-        .map(|shard| (first.get_owner(shard), second.get_owner(shard)));
-    assert!(pairs.counts().into_values().all(|count| count <= 4));
+    let shards = model.list_shards().into_iter();
+    let counts = shards.map(|shard| (first.get_owner(shard), second.get_owner(shard))).counts();
+    assert_eq!(counts.into_values().collect_vec(), [12; 16]);
+}
+
+#[test]
+fn scattered_shards_of_the_previous_release_move_into_arcs_with_little_extra_memory() {
+    let mut model = Model::new([1.0; 16], 0);
+    for group in &mut model.assignment.groups {
+        let members = group.members.keys().copied().collect_vec();
+        group.owners.fill_with(|| members[model.rng.random_range(0..members.len())]);
+    }
+    (0..192).for_each(|_| model.add_rows(SEGMENT_ROW_COUNT));
+    // That release stores the fields before the trailer.
+    let Assignment { groups, unready_nodes, addresses, .. } = &model.assignment;
+    model.assignment = decode_value(&encode_value(&(groups, unready_nodes, addresses))).unwrap();
+    let count_max_rows =
+        |model: &Model| model.view.live_nodes.keys().map(|&node| model.count_rows(node)).max();
+    let row_limit = count_max_rows(&model).map(|row_count| row_count + 2 * SEGMENT_ROW_COUNT);
+    for _ in 0..60 {
+        model.run_round();
+        assert!(count_max_rows(&model) <= row_limit);
+    }
+    for group in &model.assignment.groups {
+        assert_eq!(group.owners.iter().circular_tuple_windows().filter(|(a, b)| a != b).count(), 8);
+    }
+    assert!(model.measure_imbalance() < 1.05, "{}", model.measure_imbalance());
+    // A controller of that release drops the layout, which moves nothing again.
+    model.assignment.layout = Default::default();
+    assert_eq!(model.settle(), 0);
 }
 
 #[test]
@@ -236,17 +269,18 @@ fn only_a_lasting_slowdown_moves_shards_when_samples_are_noisy() {
         println!("moves {moved_counts:?}, imbalance {:.3}", model.measure_imbalance());
         assert!(model.measure_imbalance() < 1.2, "{}", model.measure_imbalance());
     }
-    // The slow nodes have about 26 segments too many.
-    assert!(matches!(moved_counts[..], [0, 0, 0, 0, 18..=30, 0..=3]), "{moved_counts:?}");
+    // The slow nodes have about 26 segments too many, and the other cuts of their groups move too.
+    assert!(matches!(moved_counts[..], [0, 0, 0, 0, 18..=180, 0..=3]), "{moved_counts:?}");
 }
 
 #[test]
-fn a_new_or_slower_node_moves_little_more_than_its_share() {
+fn a_new_or_slower_node_moves_under_three_times_its_share() {
     let mut model = Model::new([1.0; 16], 160);
     let node = model.add_node(1.0);
-    assert!((15..=18).contains(&model.settle()));
+    // Its share is 18 segments, and then 9 fewer. The other cuts of its group move toward it.
+    assert!((18..=48).contains(&model.settle()));
     model.view.live_nodes.get_mut(&node).unwrap().1.speed = 0.5;
-    assert!((5..=9).contains(&model.settle()));
+    assert!((8..=26).contains(&model.settle()));
     assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
 }
 
@@ -271,7 +305,9 @@ fn a_missing_node_keeps_its_shards_until_its_grace_period_ends() {
     assert_eq!((model.settle(), model.count_rows(node)), (0, 10 * SEGMENT_ROW_COUNT));
     assert!(model.assignment.groups.iter().all(|group| group.moves.is_empty()));
     model.view.awaited_nodes.clear();
-    assert_eq!((model.settle(), model.count_rows(node)), (10, 0));
+    // Its 10 segments move, and so do the cuts between the three other nodes of its group.
+    assert!((10..=20).contains(&model.settle()));
+    assert_eq!(model.count_rows(node), 0);
 }
 
 #[test]

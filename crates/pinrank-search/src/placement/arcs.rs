@@ -1,0 +1,267 @@
+//! Cuts the ring of shards into one arc for each member of a search group. It does no I/O.
+//!
+//! The cuts of every second group are half an arc later. So a node shares its shards with two nodes
+//! of such a group, and a search that avoids it needs one part more. See journal/search-layout.md.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::f64::consts::TAU;
+
+use itertools::Itertools;
+use pinrank_catalog::Zone;
+use pinrank_core::NodeId;
+use pinrank_table::SHARD_COUNT;
+
+use super::assignment::{Group, Layout, ShardArc};
+use super::planner::ClusterView;
+
+/// Balance alone changes the cuts only if they make the slowest node this many times slower than new
+/// cuts would, beyond the error of its weight. New cuts move many shards, and searches even out less.
+const MIN_GAIN: f64 = 1.15;
+/// A weight counts as the group's median if it is within this factor of it, beyond its error. So the
+/// arcs of equal nodes are equal, and those of different groups stay aligned.
+const WEIGHT_TOLERANCE: f64 = 1.03;
+/// The steps of the search for the least load of the slowest node.
+const BISECTION_COUNT: usize = 24;
+
+/// Each member with its arc, in the order of the ring.
+type Arcs = Vec<(NodeId, ShardArc)>;
+
+/// Updates `layout.arcs`, and returns the planned owner of each shard in each group.
+pub(super) fn update_arcs(
+    groups: &[Group],
+    layout: &mut Layout,
+    view: &ClusterView,
+) -> Vec<Vec<NodeId>> {
+    let mut all_targets: Vec<Vec<NodeId>> = Vec::new();
+    for group in groups {
+        let find_arc = |&node: &NodeId| Some((node, *layout.arcs.get(&node)?));
+        let mut arcs: Arcs = group.members.keys().filter_map(find_arc).collect();
+        let cutter = Cutter::new(group, &arcs, &all_targets, &layout.zones, view);
+        let covered = arcs.iter().flat_map(|(_, arc)| arc.list_indexes()).sorted();
+        if arcs.len() < group.members.len() || !covered.eq(0..SHARD_COUNT) {
+            arcs = cutter.cut_ring();
+        } else if group.members.keys().all(|&node| view.is_live(node)) {
+            arcs = Some(cutter.cut_ring())
+                .filter(|next| cutter.is_better(next, &arcs))
+                .unwrap_or(arcs);
+        }
+        let targets = list_holders(&arcs).into_iter().flatten().collect();
+        all_targets.push(targets);
+        layout.arcs.extend(arcs);
+    }
+    all_targets
+}
+
+fn list_holders(arcs: &Arcs) -> Vec<Option<NodeId>> {
+    let mut holders = vec![None; SHARD_COUNT];
+    for &(node, arc) in arcs {
+        arc.list_indexes().for_each(|index| holders[index] = Some(node));
+    }
+    holders
+}
+
+/// Cuts the ring for one group.
+struct Cutter<'a> {
+    group: &'a Group,
+    view: &'a ClusterView,
+    zones: &'a BTreeMap<NodeId, Zone>,
+    /// The planned owners in the preceding groups.
+    other_targets: &'a [Vec<NodeId>],
+    /// The member that each shard was planned for, or else its owner.
+    holders: Vec<Option<NodeId>>,
+    weights: BTreeMap<NodeId, f64>,
+    /// The load of the shards before each index, for two turns of the ring.
+    load_sums: Vec<f64>,
+    /// The same with room for one more shard's load on each member, spread evenly. It gives every
+    /// member unused shards, in which commits can put its share of new rows.
+    size_sums: Vec<f64>,
+    max_shard_load: f64,
+}
+
+impl<'a> Cutter<'a> {
+    fn new(
+        group: &'a Group,
+        arcs: &Arcs,
+        other_targets: &'a [Vec<NodeId>],
+        zones: &'a BTreeMap<NodeId, Zone>,
+        view: &'a ClusterView,
+    ) -> Self {
+        let holders = (list_holders(arcs).into_iter().enumerate())
+            .map(|(index, holder)| holder.or(group.owners.get(index).copied()));
+        let sorted_weights =
+            group.members.values().copied().sorted_by(f64::total_cmp).collect_vec();
+        let median = sorted_weights[sorted_weights.len() / 2];
+        let round_weight = |(&node, &weight): (&NodeId, &f64)| {
+            let tolerance = WEIGHT_TOLERANCE * get_uncertainty(view, node);
+            let is_typical = (median / tolerance..median * tolerance).contains(&weight);
+            (node, if is_typical { median } else { weight })
+        };
+        let loads = view.sizes.0.iter().map(|size| size.load as f64);
+        let max_shard_load = loads.clone().fold(1.0, f64::max);
+        let mut load_sums = vec![0.0];
+        for (index, load) in loads.cycle().take(2 * SHARD_COUNT).enumerate() {
+            load_sums.push(load_sums[index] + load);
+        }
+        let room = max_shard_load * group.members.len() as f64 / SHARD_COUNT as f64;
+        let size_sums = load_sums.iter().enumerate().map(|(index, sum)| sum + room * index as f64);
+        Self {
+            group,
+            view,
+            zones,
+            other_targets,
+            holders: holders.collect(),
+            weights: group.members.iter().map(round_weight).collect(),
+            size_sums: size_sums.collect(),
+            load_sums,
+            max_shard_load,
+        }
+    }
+
+    /// Returns balanced arcs that keep the members' order, and as many rows where they are as it allows.
+    fn cut_ring(&self) -> Arcs {
+        let (mut order, new_nodes) = self.order_members();
+        let is_offset = self.other_targets.len() % 2 == 1;
+        let offset_size = self.size_sums[SHARD_COUNT] / (2 * self.group.members.len()) as f64;
+        let offset = if is_offset { find_nearest_index(&self.size_sums, offset_size) } else { 0 };
+        let choose_rotation = |order: &[NodeId], origin| {
+            let rotations =
+                (0..order.len()).map(|start| [&order[start..], &order[..start]].concat());
+            let candidates = rotations.map(|order| self.cut_arcs(&order, origin));
+            candidates.min_by_key(|arcs| (self.count_shared_zones(arcs), self.rank_by_moves(arcs)))
+        };
+        if !new_nodes.is_empty() {
+            order =
+                choose_rotation(&order, offset).into_iter().flatten().map(|arc| arc.0).collect();
+        }
+        for node in new_nodes {
+            let candidates =
+                (0..=order.len()).map(|index| [&order[..index], &[node], &order[index..]].concat());
+            let rank_order = |order: &Vec<NodeId>| {
+                (self.count_zone_runs(order), self.rank_by_moves(&self.cut_arcs(order, offset)))
+            };
+            order = candidates.min_by_key(rank_order).expect("there is a candidate");
+        }
+        // Separate zones matter more than the offset.
+        let candidates =
+            [offset, 0].into_iter().dedup().filter_map(|origin| choose_rotation(&order, origin));
+        candidates.min_by_key(|arcs| self.count_shared_zones(arcs)).expect("the group has a member")
+    }
+
+    /// Returns the members that hold shards, by their positions and with each zone together, and the others.
+    fn order_members(&self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let mut directions = BTreeMap::<NodeId, (f64, f64)>::new();
+        for (index, holder) in self.holders.iter().enumerate() {
+            if let Some(node) = holder.filter(|node| self.group.members.contains_key(node)) {
+                let (sine, cosine) = (TAU * index as f64 / SHARD_COUNT as f64).sin_cos();
+                let sum = directions.entry(node).or_default();
+                *sum = (sum.0 + sine, sum.1 + cosine);
+            }
+        }
+        let get_angle =
+            |node: &NodeId| directions[node].0.atan2(directions[node].1).rem_euclid(TAU);
+        let (mut order, new_nodes): (Vec<_>, Vec<_>) =
+            self.group.members.keys().partition(|node| directions.contains_key(node));
+        order.sort_by(|left, right| get_angle(left).total_cmp(&get_angle(right)));
+        let zone_count = order.iter().map(|node| self.zones.get(node)).unique().count();
+        if self.count_zone_runs(&order) > zone_count {
+            order.sort_by_key(|node| self.zones.get(node));
+        }
+        (order, new_nodes)
+    }
+
+    /// Returns the arcs from the shard `origin` on that minimize the load of the slowest node. Within that
+    /// limit, each cut is as near as possible to the position that the weights give.
+    fn cut_arcs(&self, order: &[NodeId], origin: usize) -> Arcs {
+        let (end, sums) = (origin + SHARD_COUNT, &self.load_sums[..=origin + SHARD_COUNT]);
+        let weights = order.iter().map(|node| self.weights[node]).collect_vec();
+        let total_weight: f64 = weights.iter().sum();
+        // The earliest start of each arc from which the rest of the ring fits, if `limit` bounds the
+        // load over the weight. It is in reverse order.
+        let list_earliest_starts = |limit: f64| {
+            weights.iter().rev().scan(end, move |start, weight| {
+                let min_sum = sums[*start] - (limit * weight).floor();
+                *start = sums.partition_point(|&sum| sum < min_sum).max(origin);
+                Some(*start)
+            })
+        };
+        let mut low = sums[SHARD_COUNT] / total_weight;
+        let mut high = low + (self.max_shard_load + 2.0) * order.len() as f64 / total_weight;
+        for _ in 0..BISECTION_COUNT {
+            let limit = low.midpoint(high);
+            let fits = list_earliest_starts(limit).last() == Some(origin);
+            *(if fits { &mut high } else { &mut low }) = limit;
+        }
+        let mut earliest_ends = [end].into_iter().chain(list_earliest_starts(high)).collect_vec();
+        earliest_ends.pop();
+        let (mut start, mut size_sum) = (origin, self.size_sums[origin]);
+        let members = order.iter().zip(&weights).zip(earliest_ends.into_iter().rev());
+        Vec::from_iter(members.map(|((&node, weight), earliest_end)| {
+            size_sum += self.size_sums[SHARD_COUNT] * weight / total_weight;
+            let max_sum = sums[start] + (high * weight).floor();
+            let latest_end = sums.partition_point(|&sum| sum <= max_sum) - 1;
+            let cut = find_nearest_index(&self.size_sums, size_sum).min(latest_end);
+            let length = cut.max(earliest_end).max(start) - start;
+            start += length;
+            (node, ShardArc { start: (start - length) % SHARD_COUNT, length })
+        }))
+    }
+
+    /// Returns whether `next` is worth the moves from `current`.
+    fn is_better(&self, next: &Arcs, current: &Arcs) -> bool {
+        let measure_slowest = |arcs: &Arcs, get_weight: &dyn Fn(NodeId) -> f64| {
+            let loads = arcs.iter().map(|&(node, ShardArc { start, length })| {
+                (self.load_sums[start + length] - self.load_sums[start]) / get_weight(node)
+            });
+            loads.fold(0.0, f64::max)
+        };
+        let members = &self.group.members;
+        let current_time =
+            measure_slowest(current, &|node| members[&node] * get_uncertainty(self.view, node));
+        let next_time = measure_slowest(next, &|node| self.weights[&node]);
+        // Smaller gains come and go with the rounding to whole shards.
+        let min_decrease =
+            self.max_shard_load / 2.0 * members.len() as f64 / members.values().sum::<f64>();
+        let is_faster = current_time > (MIN_GAIN * next_time).max(next_time + min_decrease);
+        let [next_count, current_count] = [next, current].map(|arcs| self.count_shared_zones(arcs));
+        is_faster || next_count == 0 && current_count > 0
+    }
+
+    /// The best arcs keep the most load where it is, and then the most shards.
+    fn rank_by_moves(&self, arcs: &Arcs) -> Reverse<(u64, usize)> {
+        let kept_indexes = (arcs.iter()).flat_map(|&(node, arc)| {
+            arc.list_indexes().filter(move |&index| self.holders[index] == Some(node))
+        });
+        let loads = kept_indexes.map(|index| self.view.sizes.0[index].load);
+        Reverse(loads.fold((0, 0), |(sum, count), load| (sum + load, count + 1)))
+    }
+
+    /// Counts the shards whose replicas in this and the preceding groups would all be in one zone.
+    fn count_shared_zones(&self, arcs: &Arcs) -> usize {
+        let zoned_arcs = (arcs.iter().filter(|_| !self.other_targets.is_empty()))
+            .filter_map(|(node, arc)| Some((self.zones.get(node)?, arc)));
+        let counts = zoned_arcs.map(|(zone, arc)| {
+            let is_shared = |&index: &usize| {
+                self.other_targets.iter().all(|others| self.zones.get(&others[index]) == Some(zone))
+            };
+            arc.list_indexes().filter(is_shared).count()
+        });
+        counts.sum()
+    }
+
+    /// Counts the changes of the zone in one turn of the ring.
+    fn count_zone_runs(&self, order: &[NodeId]) -> usize {
+        let zones = order.iter().map(|node| self.zones.get(node));
+        zones.circular_tuple_windows().filter(|(left, right)| left != right).count()
+    }
+}
+
+fn get_uncertainty(view: &ClusterView, node: NodeId) -> f64 {
+    view.find_report(node).map_or(1.0, |report| report.get_weight_uncertainty())
+}
+
+/// `sums` must be ascending.
+fn find_nearest_index(sums: &[f64], sum: f64) -> usize {
+    let index = sums.partition_point(|&other| other < sum).clamp(1, sums.len() - 1);
+    if sum - sums[index - 1] < sums[index] - sum { index - 1 } else { index }
+}
