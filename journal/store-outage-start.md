@@ -14,6 +14,10 @@ reads the store five times: for the catalog's history, the store's identity, a p
 The store's evidence is replaced by that of a running node, which has verified this catalog. Without one the node waits, as before. The deferred checks are the
 same functions as those of a start, on a second client without the gate.
 
+With MinIO stopped, a restarted coordinator and worker were ready within the 60 s that were watched, and no search or takedown failed. A restarted search node
+ran, but was ready only 2 s after the store's return, because it could not load its segments. It could copy their rows from the other replica. That was not built:
+the patches and their key are in the store too, so it would help only tables that were never updated.
+
 A store that is only slow must not keep the first node from starting, so the gate closes only if the cluster has members.
 
 ## Background work on the store and the disks

@@ -67,6 +67,16 @@ numbered zones, and finds the largest worker's groups by an index, because a zon
 
 Without zones the map grew by 10 bytes, and a bulk load's imbalance is 0.8%, as before.
 
+With a store, each block of a read ranks the workers for each group. That is now one pass for each choice, instead of one selection. Copies of the two
+functions in a program of their own, optimized, best of 7 alternating runs; without zones they return the same workers:
+
+| Workers | Before | Without zones | With 3 zones |
+| --- | --- | --- | --- |
+| 350 | 1.9 to 2.1 µs | 2.2 µs | 2.5 µs |
+| 1,000 | 3.1 to 3.9 µs | 3.9 µs | 3.7 µs |
+
+The throughput of whole batches was not compared.
+
 ## Reads
 
 | Option | Verdict |

@@ -81,6 +81,13 @@ pub(crate) struct Context {
     pub health: HealthState,
 }
 
+fn find_address(nodes: &[NodeInfo], node_id: NodeId) -> Option<String> {
+    // Big-endian integers have the order of the bytes, and compare without a call to `memcmp`.
+    let get_key = |id: NodeId| u128::from_be_bytes(id.0);
+    let index = nodes.binary_search_by_key(&get_key(node_id), |node| get_key(node.id)).ok()?;
+    Some(nodes[index].address.clone())
+}
+
 impl Context {
     pub fn get_nodes(&self) -> Arc<Vec<NodeInfo>> {
         self.get_view().borrow().clone()
@@ -97,9 +104,13 @@ impl Context {
 
     /// Returns the address of `node_id`, or `None` if it is offline.
     pub fn get_address(&self, node_id: NodeId) -> Option<String> {
+        find_address(&self.get_view().borrow(), node_id)
+    }
+
+    /// Returns the addresses of the online ones of `node_ids`.
+    pub fn list_addresses(&self, node_ids: &[NodeId]) -> Vec<String> {
         let nodes = self.get_view().borrow();
-        let index = nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
-        Some(nodes[index].address.clone())
+        node_ids.iter().filter_map(|&node_id| find_address(&nodes, node_id)).collect()
     }
 
     /// Returns the address of a holder in `map`, which is its last known one if it is offline.

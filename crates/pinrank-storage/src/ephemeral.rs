@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 
 use pinrank_catalog::{
-    Catalog, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_record,
+    Catalog, Compare, FormatLevel, KeyValue, NODE_PREFIX, Operation, Revision, Transaction,
+    encode_record,
 };
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{NodeId, Result};
@@ -136,6 +137,11 @@ async fn check_records(
             None if has_stopped || is_succeeded() => {
                 tracing::info!(%node_id, "the process of a node with an ephemeral disk has ended");
                 declaration::declare_node_destroyed(context, node_id).await?;
+                // The status stops listing it as down. A new process rewrites `key` before it registers.
+                let deletion = Operation::delete(format!("{NODE_PREFIX}{node_id}"));
+                let transaction =
+                    Transaction::new([Compare::mod_revision(key, *mod_revision)], [deletion]);
+                context.catalog.transact_idempotent(transaction).await?;
                 declaration_times.insert(*mod_revision, Instant::now());
             }
             Some(time) if time.elapsed() >= removal_delay => {

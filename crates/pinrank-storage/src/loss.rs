@@ -80,10 +80,16 @@ impl Storage {
         Ok(map.groups.iter().filter(|(_, group)| is_damaged(group)).map(|(&id, _)| id).collect())
     }
 
-    /// Returns whether the disks of all members of `group_id` are declared destroyed.
-    pub fn is_group_destroyed(&self, group_id: GroupId) -> bool {
+    /// Returns those of `group_ids` whose members are all declared destroyed, without I/O.
+    pub fn select_destroyed_groups(
+        &self,
+        group_ids: impl Iterator<Item = GroupId>,
+    ) -> HashSet<GroupId> {
         let map = self.context.placement.get_map();
-        map.groups.get(&group_id).is_some_and(|group| is_destroyed(&self.context, &map, group))
+        let is_selected = |id: &GroupId| {
+            map.groups.get(id).is_some_and(|group| is_destroyed(&self.context, &map, group))
+        };
+        group_ids.filter(is_selected).collect()
     }
 
     /// Fails like a read if no worker serves the file, which must not be empty.

@@ -88,6 +88,7 @@ def test_ephemeral_disks_are_encrypted_and_block_erasures_only_while_paused(s3, 
                 if end_process is Cluster.kill_node:
                     start_node(cluster, 2)
                 run_runbook(cluster, "containers.md", "Replacing a node", ROW_ID=str(row_id))
+                wait_until(lambda: not client.get_status()["down_nodes"])
                 if end_process is stop_node:
                     start_node(cluster, 2)
                 load.wait_for_progress()
@@ -146,6 +147,33 @@ def test_node_starts_while_the_store_is_down_and_verifies_it_later(s3, tmp_path)
         load.batches.append(generate_photos(10, first_id=1000))
         restarted_table.upsert(load.batches[-1])
         load.assert_table_complete()
+
+
+def test_rounds_continue_while_the_store_is_listed(s3, tmp_path):
+    has_listing_ended = threading.Event()
+
+    def delay_listing(reply_body):
+        if b"<Prefix>store/files/</Prefix>" in reply_body:
+            has_listing_ended.wait()
+        return 0
+
+    s3.get_delay_seconds = delay_listing
+    options = ["--store=s3://archive/store", "--retain-seconds=0", "--retain-versions=1"]
+    with Cluster(tmp_path / "cluster", *options) as cluster:
+        table = create_table(cluster.connect_client(), "photos", ROWS)
+
+        def describe_blockers():
+            return "".join(table.collect_garbage()["blockers"])
+
+        stop_node(cluster, 2)
+        table.delete([0])
+        table.compact(purge=True)
+        wait_until(lambda: "offline node" in describe_blockers())
+        start_node(cluster, 2)
+        wait_until(lambda: "node" not in describe_blockers())
+        assert "the store has not been searched" in describe_blockers()
+        has_listing_ended.set()
+        wait_until(lambda: describe_blockers() == "")
 
 
 class RoleHandler(BaseHTTPRequestHandler):

@@ -29,8 +29,7 @@ pub(crate) fn locate_group(context: &Context, group_id: GroupId) -> Vec<String> 
 fn locate_replicas(context: &Context, group_id: GroupId) -> Vec<String> {
     let map = context.placement.get_map();
     let Some(group) = map.groups.get(&group_id) else { return Vec::new() };
-    let addresses: Vec<_> =
-        group.members.iter().filter_map(|&member| context.get_address(member)).collect();
+    let addresses = context.list_addresses(&group.members);
     if addresses.is_empty() { locate_holders(context, group_id) } else { addresses }
 }
 

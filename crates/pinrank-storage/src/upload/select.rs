@@ -90,7 +90,9 @@ async fn list_candidates(
     let add_groups = |map: &mut PlacementMap| {
         if sample_groups(map).is_empty() {
             for node in &workers {
-                map.register_worker(node.id, &node.address, node.zone.as_ref());
+                if !map.is_draining(node.id) {
+                    map.register_worker(node.id, &node.address, node.zone.as_ref());
+                }
             }
             add_writable_groups(map, &select_workers(map), &mut rand::rng());
         }

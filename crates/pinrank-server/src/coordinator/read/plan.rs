@@ -7,7 +7,7 @@ use arrow::array::{Array, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::SchemaBuilder;
 use pinrank_catalog::Zone;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{BlobHandle, LeaseId, Result};
+use pinrank_core::{BlobHandle, GroupId, LeaseId, Result};
 use pinrank_rpc::plan::{Locations, PlanBlock, ReadHeader, SignedHandle};
 
 use crate::context::NodeContext;
@@ -28,8 +28,9 @@ pub(super) async fn create_plan_block(
     })
     .await?;
     let storage = context.tables.storage();
-    if block.locations.keys().any(|&group| storage.is_group_destroyed(group)) {
-        Box::pin(probe_destroyed_packs(context, &block.rows, blob_columns)).await?;
+    let destroyed_groups = storage.select_destroyed_groups(block.locations.keys().copied());
+    if !destroyed_groups.is_empty() {
+        Box::pin(probe_packs(context, &block.rows, blob_columns, destroyed_groups)).await?;
     }
     // A pack can be in a group that is newer than this node's placement map.
     if block.locations.values().any(Vec::is_empty) {
@@ -41,20 +42,20 @@ pub(super) async fn create_plan_block(
     Ok(block)
 }
 
-/// Fails if a pack of `rows` is lost. An assembler would retry its workers until its own timeout.
-async fn probe_destroyed_packs(
+/// Fails if a pack of `rows` in `groups` is lost. An assembler would retry it until its own timeout.
+async fn probe_packs(
     context: &NodeContext,
     rows: &RecordBatch,
     blob_columns: &[usize],
+    groups: HashSet<GroupId>,
 ) -> Result<()> {
     let (storage, mut packs) = (context.tables.storage(), HashSet::new());
     for &index in blob_columns {
         let values = rows.column(index).as_fixed_size_binary().iter().flatten();
         let handles = values.map(|bytes| SignedHandle::from_bytes(bytes).handle);
-        let handles = handles.filter(|handle| handle.length > 0);
+        let handles = handles.filter(|handle| handle.length > 0 && groups.contains(&handle.group));
         packs.extend(handles.map(|handle| (handle.pack, handle.group)));
     }
-    packs.retain(|&(_, group)| storage.is_group_destroyed(group));
     for (pack, group) in packs {
         storage.probe_file(pack, group).await?;
     }
