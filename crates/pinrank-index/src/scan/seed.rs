@@ -213,22 +213,29 @@ mod tests {
             let selection = BooleanBuffer::collect_bool(rows.len(), |row| row % 2 == 0);
             let filter = Some(Arc::new(index.create_mask(&selection)));
             let targets: Arc<[_]> = Arc::new([ScanTarget { filter, ..ScanTarget::new(index) }]);
-            let queries = Vec::from_iter(centers[..20].iter().map(|center| ScanQuery {
+            let queries = Vec::from_iter(centers[..40].iter().map(|center| ScanQuery {
                 vector: add_noise(center, 0.3),
                 k,
                 min_score: None,
                 targets: targets.clone(),
             }));
             for kernel in Kernel::list_supported() {
-                let create_collector =
-                    |query: &ScanQuery| Collector::new(kernel, k, query.clone(), Mode::Speculative);
-                let collectors = Vec::from_iter(queries.iter().map(create_collector));
+                // Only the speculative queries take a seed, so they are in three lines of the pass.
+                let modes = [Mode::Speculative, Mode::Exact, Mode::Speculative].into_iter().cycle();
+                let create_collector = |(query, mode): (&ScanQuery, Mode)| {
+                    Collector::new(kernel, k, query.clone(), mode)
+                };
+                let collectors = Vec::from_iter(queries.iter().zip(modes).map(create_collector));
                 let collectors = Vec::from_iter(&collectors);
                 let members =
                     (0..queries.len()).map(|query_index| Member { query_index, target_index: 0 });
                 let passes = plan_passes([(&targets, members)].into_iter(), Coverage::Full);
                 Seeder::new(&passes, &collectors).run_tasks(kernel, &passes, &collectors);
                 for collector in &collectors {
+                    assert_eq!(collector.has_threshold(), collector.needs_seed());
+                    if !collector.needs_seed() {
+                        continue;
+                    }
                     let scores = (selection.set_indices())
                         .map(|row| compute_score(metric, &collector.query.vector, &rows[row]));
                     let rank = scores.filter(|&score| score >= collector.get_threshold()).count();
