@@ -16,12 +16,13 @@ use crate::codes::{ClusterCodes, ClusterRanking, Prefilter, RowCodes};
 use crate::kernel::{LINE_LANES, TILE_ROWS};
 use crate::mask::iter_set_bits;
 
-/// A query takes equal parts of its seed from the first segments with clusters that it scans.
-const SEEDED_SEGMENT_COUNT: usize = 4;
-/// A query's seed has this many rows, and [`SEED_ROWS_PER_HIT`] more for each of its `k`.
-const MIN_SEED_ROWS: usize = 384;
-const SEED_ROWS_PER_HIT: usize = 16;
-/// A large cluster may give a seed up to this many times the rows that its segment is due.
+/// A query takes a seed from the first segment with clusters that it scans, and then from each that
+/// it begins without a threshold, up to this many. An idle node begins several at once.
+const MAX_SEEDED_SEGMENTS: usize = 4;
+/// A seed has this many rows, and [`SEED_ROWS_PER_HIT`] more for each of the query's `k`.
+const MIN_SEED_ROWS: usize = 192;
+const SEED_ROWS_PER_HIT: usize = 8;
+/// A large cluster may give a seed up to this many times the rows that it is due.
 const MAX_OVERSHOOT: usize = 2;
 const PREFETCH_ROWS: usize = TILE_ROWS;
 
@@ -132,14 +133,14 @@ impl Seeder {
     }
 }
 
-/// Returns how many rows of its seed `collector` takes from the next segment.
+/// Returns the rows of the seed that `collector` takes from the next segment.
 fn claim_seed_rows(collector: &Collector) -> usize {
-    let segment_count = collector.query.targets.len().min(SEEDED_SEGMENT_COUNT);
-    let claim = |count| (count < segment_count).then_some(count + 1);
+    let max_count = if collector.has_threshold() { 1 } else { MAX_SEEDED_SEGMENTS };
+    let claim = |count| (count < max_count).then_some(count + 1);
     if collector.needs_seed()
         && collector.seed_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim).is_ok()
     {
-        return (MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k) / segment_count;
+        return MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k;
     }
     0
 }
