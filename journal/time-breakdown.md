@@ -65,3 +65,13 @@ then sent up to 66 MB/s, presumably listings for the nodes' mirrors. etcd logs o
 A client abandoned an upload when its node missed one ping of 2 s, which a one-core worker under steal does now and then. That is cheap for a small write, and
 cost these over two minutes each. An upload now waits for a further eighth of the time that it has run, so a real loss costs at most 12% more than before. A fixed longer
 timeout would have delayed the failover of every upload. The gain has not been measured on separate machines.
+
+## The question before the check with tiny blobs
+
+Since that run, a search has one part for each node and chooses replicas by the latency that it observes, messages are not paced, searches are
+admitted in one queue for each token, and refits no longer hold up compaction. The gains come from a simulation and from one machine, which has
+neither steal nor a tunnel.
+
+**On the same 32 search nodes and 10 coordinators, how much of the ranking's 105 ms is gone, and what do the slowest 1% wait for now?**
+
+The search tier has the same work with 16-byte blobs and paced jobs, so 20 workers and 6 consumers replace 470 machines.
