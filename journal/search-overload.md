@@ -1,5 +1,7 @@
 # Overload, and nodes that share a machine
 
+The limits and the throttle below were replaced by [one admission point](search-admission.md).
+
 Figures are from `pinrank-bench run` with top-50 searches, mixed filters and live writes, on 4M random
 rows. The cluster and the driver share 8 cores of a busy guest. Each figure is one run of 6 to 8 s.
 

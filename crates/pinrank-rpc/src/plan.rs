@@ -14,7 +14,7 @@ use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{
-    BlobHandle, CursorId, Error, ErrorCode, GroupId, LeaseId, Result, SnapshotId, TableId,
+    BlobHandle, CursorId, Error, GroupId, LeaseId, Result, SnapshotId, TableId, TokenId,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -25,17 +25,14 @@ pub const KEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The limits of a read that shares a connection with interactive searches.
 const MAX_SMALL_READ_QUERY_COUNT: usize = 16;
 const MAX_SMALL_READ_ROW_COUNT: usize = 2048;
-/// Starts the message of a refusal that depends on the load alone, and not on the request.
+/// Starts the message of a refusal that depends on the load alone. Clients of 0.2.0 test for it.
 const CAPACITY_MESSAGE: &str = "the search nodes are at capacity";
 
-/// Returns the error of a search that arrives while `running_count` others fill the limit.
-pub fn create_capacity_error(running_count: usize) -> Error {
-    Error::overloaded(format!("{CAPACITY_MESSAGE}, and {running_count} searches are waiting"))
-}
-
-/// Returns whether `error` is from [`create_capacity_error`].
-pub fn is_capacity_error(error: &Error) -> bool {
-    error.code == ErrorCode::Overloaded && error.message.starts_with(CAPACITY_MESSAGE)
+/// Returns the error of a search that arrives while `pending_count` others fill its token's limit.
+pub fn create_capacity_error(token_id: TokenId, pending_count: usize) -> Error {
+    Error::overloaded(format!(
+        "{CAPACITY_MESSAGE}, and token {token_id} has {pending_count} searches on this coordinator"
+    ))
 }
 
 /// The addresses of the fetch workers of each placement group, healthy ones first.

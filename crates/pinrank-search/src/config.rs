@@ -107,7 +107,7 @@ pub struct RoutingConfig {
     /// The least mean time between messages. The default spends under one core where a message
     /// costs 150 µs. See journal/search-capacity.md.
     pub message_interval: Duration,
-    /// The limit on running interactive searches while search nodes keep up.
+    /// A fixed limit on the waiting and running interactive searches of one token. Default: none.
     pub max_concurrent_searches: usize,
     /// The limit on the blobs of the queries of a batch that are ranked at once. A consumer needs
     /// about a second for the default. Ranking further ahead would only concentrate the scans of
@@ -120,7 +120,7 @@ impl Default for RoutingConfig {
         Self {
             hedge_ratio: HedgeBudget::DEFAULT_RATIO,
             message_interval: Duration::from_micros(200),
-            max_concurrent_searches: 384,
+            max_concurrent_searches: usize::MAX,
             max_slice_blob_bytes: 256 << 20,
         }
     }

@@ -1,7 +1,7 @@
 //! The connections to one coordinator, and its health.
 
 use std::io;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -164,6 +164,22 @@ impl Coordinator {
         let error = self.ping_client.wait_for_failed_ping(&self.address).await;
         self.discard_channel();
         error
+    }
+}
+
+/// Counts a call until it ends or is cancelled.
+pub(super) struct PendingCall<'a>(&'a AtomicUsize);
+
+impl<'a> PendingCall<'a> {
+    pub fn new(pending_count: &'a AtomicUsize) -> Self {
+        pending_count.fetch_add(1, Ordering::Relaxed);
+        Self(pending_count)
+    }
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

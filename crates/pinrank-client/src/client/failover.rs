@@ -7,19 +7,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
-use pinrank_rpc::plan::is_capacity_error;
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{Instant, sleep};
 
 use super::balancer::Balancer;
-use super::coordinator::{Coordinator, Health};
-use super::throttle::{PendingCall, SearchThrottle};
+use super::coordinator::{Coordinator, Health, PendingCall};
 use crate::backoff::wait_before_retry;
 
 /// An interactive search ends after this many `OVERLOADED` replies. One may come from a slow
-/// coordinator, but more attempts would multiply an overload. See journal/search-overload.md.
+/// coordinator, but more attempts would multiply an overload. See journal/search-admission.md.
 const MAX_SEARCH_REFUSAL_COUNT: usize = 2;
+/// The second attempts that each answer pays for. So a flood has few, and one full coordinator of
+/// four causes no refusal.
+const SEARCH_RETRY_RATIO: f64 = 0.25;
 /// Covers the calls that a busy client has pending on a coordinator when it pauses.
 const MAX_HEDGE_BURST: u32 = 256;
 /// A search is late no sooner than this after the mean latency.
@@ -103,7 +104,7 @@ pub(super) struct CoordinatorSet {
     balancer: Mutex<Balancer>,
     retry_timeout: Duration,
     hedge_budget: HedgeBudget,
-    throttle: SearchThrottle,
+    search_retry_budget: HedgeBudget,
     /// When a read last found every coordinator unavailable.
     last_outage_time: Mutex<Option<Instant>>,
 }
@@ -116,7 +117,7 @@ impl CoordinatorSet {
             coordinators,
             retry_timeout,
             hedge_budget,
-            throttle: SearchThrottle::default(),
+            search_retry_budget: HedgeBudget::new(SEARCH_RETRY_RATIO, MAX_HEDGE_BURST),
             last_outage_time: Mutex::default(),
         }
     }
@@ -171,7 +172,6 @@ impl CoordinatorSet {
     ) -> Result<T> {
         let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
         let is_search = matches!(kind, CallKind::InteractiveSearch);
-        let _pending = is_search.then(|| self.throttle.start_search(Instant::now())).transpose()?;
         let preferred = preferred.and_then(|preferred| self.find_index(preferred));
         self.hedge_budget.record_request();
         let (attempt_start_time, mut restart_count) = (Mutex::new(Instant::now()), 0);
@@ -206,8 +206,8 @@ impl CoordinatorSet {
                         kind.is_read() && !error.is_retryable() || kind.is_final_refusal(&error);
                     return (if is_refused { Recovery::Abort } else { Recovery::Drain }, error);
                 }
-                let is_last_attempt = is_search && refusal_count >= MAX_SEARCH_REFUSAL_COUNT
-                    || !self.has_candidate(&targets.lock(), Health::Healthy);
+                let is_last_attempt = !self.has_candidate(&targets.lock(), Health::Healthy)
+                    || is_search && !self.may_retry_search(refusal_count);
                 match &overload_error {
                     Some(error) if is_last_attempt && !is_outcome_unknown => {
                         (Recovery::Drain, error.clone())
@@ -221,7 +221,10 @@ impl CoordinatorSet {
                 self.watch_attempt(kind, index, &attempt)
             };
             let error = match hedge(candidates, wait_until_late, attempt, classify_failure).await {
-                Ok(value) => return Ok(value),
+                Ok(value) => {
+                    self.search_retry_budget.record_request();
+                    return Ok(value);
+                }
                 Err(error) => error,
             };
             let is_in_backlog = kind.is_read() && self.record_failed_round(&error);
@@ -233,11 +236,14 @@ impl CoordinatorSet {
             wait_before_retry(round_index).await;
             round_index += 1;
         };
-        if is_search && is_capacity_error(&error) {
-            self.throttle.record_refusal(Instant::now());
-        }
         is_outcome_unknown &= !kind.is_final_refusal(&error);
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
+    }
+
+    fn may_retry_search(&self, refusal_count: usize) -> bool {
+        refusal_count == 0
+            || refusal_count < MAX_SEARCH_REFUSAL_COUNT
+                && self.search_retry_budget.try_spend(1.0, Instant::now())
     }
 
     /// Records the `error` that ended a round of a read. Returns whether an outage is recent.
@@ -502,5 +508,29 @@ mod tests {
         assert_eq!(count_refused_attempts(&coordinators, CallKind::InteractiveSearch).await, 2);
         assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 3);
         assert_eq!(count_refused_attempts(&coordinators, CallKind::Write).await, 3);
+        for index in 1..2 * MAX_HEDGE_BURST {
+            let attempt_count = count_refused_attempts(&coordinators, CallKind::InteractiveSearch);
+            assert_eq!(attempt_count.await, if index < MAX_HEDGE_BURST { 2 } else { 1 });
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_full_coordinator_causes_no_refusal_even_after_an_overload() {
+        let client = RpcClient::new(String::new(), None);
+        let coordinators = (0..6).map(|index| {
+            Arc::new(Coordinator::new(index.to_string(), client.clone(), client.clone()).unwrap())
+        });
+        let coordinators = CoordinatorSet::new(coordinators.collect(), Duration::from_secs(30));
+        for _ in 0..2 * MAX_HEDGE_BURST {
+            count_refused_attempts(&coordinators, CallKind::InteractiveSearch).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        let search = async |coordinator: Arc<Coordinator>| match &*coordinator.address {
+            "0" => Err(Error::overloaded("the queue is full")),
+            _ => Ok(()),
+        };
+        for _ in 0..5000 {
+            coordinators.call_any(CallKind::InteractiveSearch, None, search).await.unwrap();
+        }
     }
 }

@@ -8,7 +8,6 @@ mod flight;
 mod load_target;
 mod remote_plan;
 mod table_ids;
-mod throttle;
 mod write;
 
 use std::sync::Arc;

@@ -29,14 +29,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// The size of the token bucket, as the time in which it fills. It absorbs bursts of random arrivals.
 const BURST_DURATION: Duration = Duration::from_millis(30);
 
-/// A part's result, with the backlog that its node reported.
-pub(super) type Delivery<T> = (PartResult<T>, Duration);
-
 /// A part with its destination. Dropping the receiver of `sender` cancels it.
 pub(super) struct OutgoingPart<O: Operation> {
     pub node: Arc<RemoteNode>,
     pub part: Part<O>,
-    pub sender: oneshot::Sender<Delivery<O::Output>>,
+    pub sender: oneshot::Sender<PartResult<O::Output>>,
 }
 
 pub(super) struct MessageBatcher<O: Operation> {
@@ -128,7 +125,7 @@ fn send_message<O: Operation>(
             replies.restore_payload::<O>(payload);
             for (index, result) in replies.results {
                 if let Some(sender) = senders.lock().get_mut(index).and_then(Option::take) {
-                    sender.send((result, replies.backlog)).ok();
+                    sender.send(result).ok();
                 }
             }
         };
@@ -159,7 +156,7 @@ fn send_message<O: Operation>(
         };
         for sender in senders.into_inner().into_iter().flatten() {
             let error = error.clone().unwrap_or_else(|| Error::internal("a part got no reply"));
-            sender.send((Err(error.into()), Duration::ZERO)).ok();
+            sender.send(Err(error.into())).ok();
         }
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::attempts::{Attempt, AttemptState, NodeChooser};
-use super::batcher::{Delivery, MessageBatcher, OutgoingPart};
+use super::batcher::{MessageBatcher, OutgoingPart};
 use super::metrics;
 use super::remote_node::{Availability, RemoteNode};
 use super::replica_choice::{NodeLoad, compute_node_costs};
@@ -27,7 +27,7 @@ use super::routes::RouteCache;
 use super::traffic_class::TrafficClass;
 use crate::SearchConfig;
 use crate::placement::Shard;
-use crate::protocol::{Operation, Part, PartOutput, Refusal, SegmentSelection};
+use crate::protocol::{Operation, Part, PartOutput, PartResult, Refusal, SegmentSelection};
 
 /// Pending parts are checked at intervals of an eighth of the request's age, within these bounds.
 const CHECK_INTERVALS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(25));
@@ -52,8 +52,6 @@ pub(super) struct Reply<T> {
     /// The part's shards, as ascending indexes into [`ScatterRequest::shards`].
     pub shard_indexes: Vec<usize>,
     pub output: T,
-    /// The interactive work that waits on the part's node.
-    pub backlog: Duration,
 }
 
 /// Runs the requests of the operation `O`.
@@ -288,7 +286,7 @@ impl<O: Operation> Scatterer<O> {
 }
 
 impl<T> Progress<'_, T> {
-    fn record_delivery(&mut self, index: usize, (result, backlog): Delivery<T>) -> Result<()> {
+    fn record_delivery(&mut self, index: usize, result: PartResult<T>) -> Result<()> {
         let (attempt, shards) = (&mut self.attempts[index], self.request.shards);
         let part_shards = attempt.shard_indexes.iter().map(|&index| &shards[index]);
         let expected_digest =
@@ -302,7 +300,7 @@ impl<T> Progress<'_, T> {
                 if new_count > 0 {
                     self.uncovered_count -= new_count;
                     let shard_indexes = attempt.shard_indexes.clone();
-                    self.replies.push(Reply { shard_indexes, output, backlog });
+                    self.replies.push(Reply { shard_indexes, output });
                 }
                 attempt.state = AttemptState::Answered;
                 return Ok(());

@@ -1,6 +1,8 @@
 //! The metrics of the coordinator's requests to search nodes.
 
 pinrank_core::define_metrics! {
+    ADMISSIONS: IntCounterVec = "pinrank_search_admissions_total",
+        "Interactive searches that did not start at once: queued or refused", &["outcome"];
     MESSAGES: IntCounter = "pinrank_scatter_messages_total",
         "Messages sent to search nodes";
     PARTS: IntCounter = "pinrank_scatter_parts_total",

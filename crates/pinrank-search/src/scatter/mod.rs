@@ -1,11 +1,11 @@
 //! The coordinator's side of search: divides requests among search nodes and merges the replies.
 
+mod admission;
 mod advance;
 mod attempts;
 mod batcher;
 mod capacity;
 mod changes;
-mod concurrency_limit;
 mod coverage;
 mod merge;
 mod metrics;
@@ -29,10 +29,10 @@ use pinrank_catalog::{Catalog, Membership};
 use pinrank_core::{NodeId, TableId};
 use pinrank_rpc::RpcClient;
 
+use self::admission::Admission;
+pub use self::admission::{SearchDemand, SearchPermit, SuspendedSearch};
 pub use self::advance::ProvisionalRanking;
 pub use self::changes::Changes;
-use self::concurrency_limit::ConcurrencyLimit;
-pub use self::concurrency_limit::SearchPermit;
 use self::coverage::Scatterer;
 use self::quota::QuotaPolicy;
 pub use self::rank::is_interactive_size;
@@ -66,7 +66,7 @@ struct ClusterState {
     write_predicates: Scatterer<FindRows>,
     prefers_first_group: bool,
     max_slice_blob_bytes: usize,
-    interactive_limit: ConcurrencyLimit,
+    admission: Admission,
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
     rankings: Arc<()>,
@@ -99,10 +99,7 @@ impl SearchCluster {
             ),
             prefers_first_group: config.prefers_first_group,
             max_slice_blob_bytes: config.routing.max_slice_blob_bytes,
-            interactive_limit: ConcurrencyLimit::new(
-                config.routing.max_concurrent_searches,
-                config.interactive_queue_budget,
-            ),
+            admission: Admission::new(config),
             lookahead_lock: Arc::default(),
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),

@@ -12,7 +12,6 @@ use pinrank_core::blocking::{run_blocking, run_bulk_computation};
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_table::{RowAddress, Snapshot};
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
 
 use super::coverage::{Reply, ScatterRequest};
 use super::merge::{MergedHits, NodeHits, Shortfall};
@@ -344,18 +343,8 @@ impl SearchCluster {
         let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
         let traffic_class = if is_small { TrafficClass::Search } else { TrafficClass::BulkScan };
         let scatter_request = ScatterRequest { snapshot: &request.snapshot, shards, traffic_class };
-        let start_time = Instant::now();
         let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;
-        // A second round asks only a few nodes, so it would hide a queue on the others.
-        if let Some(backlog) = replies.iter().map(|reply| reply.backlog).max()
-            && is_interactive
-            && matches!(scope, Scope::Shards(_))
-            && shards.len() == self.state.shard_maps.get_shards(&request.snapshot).shards.len()
-        {
-            let now = Instant::now();
-            self.state.interactive_limit.record_ranking(now - start_time, backlog, now);
-        }
-        let create_hits = |Reply { shard_indexes, output, .. }| {
+        let create_hits = |Reply { shard_indexes, output }| {
             let (query_indexes, (quota, attached_count)) =
                 (query_indexes.clone(), plan_part(&shard_indexes));
             NodeHits { shard_indexes, query_indexes, quota, attached_count, output }

@@ -26,6 +26,8 @@ pub(super) struct Routes {
     pub nodes: Vec<Arc<RemoteNode>>,
     /// Whether each node is one of [`Assignment::unready_nodes`].
     pub is_unready: Vec<bool>,
+    /// The members that have the coordinator role.
+    pub coordinator_count: usize,
     /// The coordinator itself, if it is a search node.
     pub local_index: Option<usize>,
     /// For each group, the owner of each shard.
@@ -126,6 +128,8 @@ impl RouteCache {
         let nodes = members.iter().filter(|member| member.roles.search).map(get_node).collect();
         let mut routes =
             Routes { assignment: assignment.clone(), members, nodes, ..Routes::default() };
+        routes.coordinator_count =
+            routes.members.iter().filter(|member| member.roles.coordinator).count();
         routes.local_index = routes.find_index(self.membership.local_node().id);
         routes.is_unready =
             routes.nodes.iter().map(|node| assignment.unready_nodes.contains(&node.id)).collect();

@@ -1,5 +1,6 @@
 //! The coordinator's Prometheus metrics and request logs.
 
+use futures::FutureExt;
 use pinrank_core::{ErrorCode, Result};
 use pinrank_rpc::trace::{RequestId, RequestTrace, measure_phase};
 use tokio::time::Instant;
@@ -46,7 +47,10 @@ fn is_server_fault(code: ErrorCode) -> bool {
     matches!(code, CommitUnknown | DataCorrupted | Internal | Unavailable)
 }
 
-pub(super) async fn observe_phase<T>(phase: &'static str, work: impl Future<Output = T>) -> T {
-    let _timer = PHASE_SECONDS.with_label_values(&[phase]).start_timer();
-    measure_phase(phase, work).await
+pub(super) fn observe_phase<F: Future>(
+    phase: &'static str,
+    work: F,
+) -> impl Future<Output = F::Output> {
+    let timer = PHASE_SECONDS.with_label_values(&[phase]).start_timer();
+    measure_phase(phase, work).inspect(move |_| drop(timer))
 }

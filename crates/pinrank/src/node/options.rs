@@ -74,7 +74,7 @@ pub struct NodeOptions {
     /// `cluster up` without --search-threads]
     #[arg(long)]
     prefer_first_search_group: bool,
-    /// The standing delay of rankings above which searches are refused [default: 100]
+    /// The latency at which a coordinator holds its searches under overload [default: 100]
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
     search_queue_ms: Option<u64>,
     /// The share of the search work that hedges may repeat [default: 5]
@@ -87,7 +87,7 @@ pub struct NodeOptions {
     /// The most blob bytes of the queries of a batch that are ranked at once [default: 268435456]
     #[arg(long, value_name = "BYTES")]
     search_slice_blob_bytes: Option<NonZeroUsize>,
-    /// The interactive searches that a coordinator runs at once [default: 384]
+    /// A fixed limit on the interactive searches of one token on a coordinator [default: none]
     #[arg(long, value_name = "N")]
     max_concurrent_searches: Option<NonZeroUsize>,
     /// The node's PEM certificate chain

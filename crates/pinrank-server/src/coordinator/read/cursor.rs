@@ -90,11 +90,9 @@ impl Cursor {
             None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
         };
         let order_bytes = if request.scan { 0 } else { resident_row_count * RANKED_ROW_BYTES };
-        let request_bytes =
-            request.count_vector_bytes() + request.filter.as_ref().map_or(0, String::len);
         order_bytes
             + MAX_CONCURRENT_BLOCK_COUNT * get_reserved_block_bytes(request)
-            + REQUEST_COPY_COUNT * request_bytes
+            + REQUEST_COPY_COUNT * count_request_bytes(request)
             + LOOKUP_BYTES_PER_ID * request.ids.as_ref().map_or(0, Vec::len)
     }
 
@@ -326,6 +324,10 @@ impl Cursor {
             }
         }
     }
+}
+
+pub(super) fn count_request_bytes(request: &ReadRequest) -> usize {
+    request.count_vector_bytes() + request.filter.as_ref().map_or(0, String::len)
 }
 
 /// Returns the memory for each block that the cursor of `request` reserves before it knows its row

@@ -21,7 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use futures::{TryStreamExt, poll};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt, poll};
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{CursorId, Error, ErrorCode, LeaseId, Result, TableId};
@@ -44,7 +45,6 @@ use self::read_ahead::BlockReader;
 use self::service::CallerService;
 use self::stream_memory::StreamMemory;
 use super::Coordinator;
-use super::memory_budget::Reservation;
 use super::metrics::{observe_phase, observe_request};
 
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.
@@ -218,7 +218,9 @@ impl Coordinator {
         request: ReadRequest,
     ) -> Result<(Pin, RecordBatch)> {
         caller.check_table(&request.table)?;
-        let (pin, reservation) = self.admit_request(caller, &request).await?;
+        request.validate()?;
+        let reservation = self.reserve_memory(caller.token_id, Cursor::estimate_bytes(&request))?;
+        let pin = self.pin_for_caller(caller, &request).await?;
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let (_, rows) = Cursor::open(
             self.search.clone(),
@@ -231,16 +233,6 @@ impl Coordinator {
         Ok((pin, rows))
     }
 
-    async fn admit_request(
-        &self,
-        caller: &Caller,
-        request: &ReadRequest,
-    ) -> Result<(Pin, Reservation)> {
-        request.validate()?;
-        let reservation = self.reserve_memory(caller.token_id, Cursor::estimate_bytes(request))?;
-        Ok((observe_phase("pin", self.pin_for_caller(caller, request)).await?, reservation))
-    }
-
     async fn open_cursor(
         &self,
         caller: &Caller,
@@ -248,13 +240,9 @@ impl Coordinator {
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock, SessionGuard)> {
         let search_size = request.query_count().zip(request.k);
-        let permit = match search_size {
-            Some((query_count, k)) => self.search.admit_search(query_count, k)?,
-            None => None,
-        };
         let (caller_lease, limit) = (request.lease, request.limit.unwrap_or(u64::MAX));
         let reads_latest = request.version.is_none() && request.tag.is_none();
-        let (pin, opening) = self.start_opening(caller, request, permit).await?;
+        let (pin, opening) = self.start_opening(caller, request).await?;
         let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
         let expected_row_count = search_size.map_or(0, |(query_count, k)| {
             limit.min(query_count as u64 * pin.snapshot().summary.row_count.min(k as u64))
@@ -318,8 +306,13 @@ impl Coordinator {
         Ok((header, block, SessionGuard::new(&self.cursors, session.cursor, guard)))
     }
 
-    async fn pin_for_caller(&self, caller: &Caller, request: &ReadRequest) -> Result<Pin> {
-        self.confirm_token_during(caller, &request.table, self.pin_request(request)).await
+    fn pin_for_caller<'a>(
+        &'a self,
+        caller: &'a Caller,
+        request: &'a ReadRequest,
+    ) -> BoxFuture<'a, Result<Pin>> {
+        let pinning = self.confirm_token_during(caller, &request.table, self.pin_request(request));
+        observe_phase("pin", pinning).boxed()
     }
 
     async fn pin_request(&self, request: &ReadRequest) -> Result<Pin> {

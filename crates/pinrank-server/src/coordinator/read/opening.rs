@@ -3,10 +3,11 @@
 //! A pin costs a round trip to the catalog. A small search does not wait for it, but starts on the
 //! newest version that the node has seen. If the pin returns another snapshot, the ranking is advanced
 //! to that one or repeated, so results are the same either way. A search holds its permit for as long
-//! as it ranks, also if it starts again. If its ranking ends before its pin, it returns the permit, so
+//! as it ranks, also if it starts again. While it only waits for a slow pin, it returns the permit, so
 //! the searches that wait for a catalog election cause no refusals.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::FutureExt;
@@ -15,15 +16,18 @@ use moka::sync::Cache;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
 use pinrank_rpc::Caller;
+use pinrank_search::scatter::{SearchDemand, SearchPermit};
 use pinrank_table::{Pin, Snapshot};
+use tokio::time::sleep;
 
 use super::barred_rows::BarredRows;
-use super::cursor::Cursor;
+use super::cursor::{Cursor, count_request_bytes};
 use super::speculation::Speculation;
 use crate::coordinator::Coordinator;
-use pinrank_search::scatter::SearchPermit;
 
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
+/// A search that cannot start before its pin keeps its permit for this long.
+const SLOW_PIN_DURATION: Duration = Duration::from_millis(100);
 
 /// A cursor with its first block.
 type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
@@ -45,25 +49,36 @@ impl Coordinator {
         &self,
         caller: &Caller,
         request: ReadRequest,
-        mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
+        request.validate()?;
+        let reservation = self.reserve_memory(caller.token_id, count_request_bytes(&request))?;
+        let mut permit = self.admit_search(caller, &request).await?;
+        reservation.grow_to(Cursor::estimate_bytes(&request))?;
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
-        let mut admission = Box::pin(maybe_done(self.admit_request(caller, &request)));
+        let mut pinning = maybe_done(self.pin_for_caller(caller, &request));
         let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
-        let (head_table_id, mut speculation) = (head.as_ref().map(|head| head.id.table_id), None);
-        if let Some(head) = head {
-            request.validate()?;
-            let reservation = self.reserve_memory(caller.token_id, 0)?;
-            let started = Speculation::new(self.search.clone(), head, request.clone(), reservation);
-            tokio::select! {
-                () = &mut admission => {}
-                () = speculation.insert(started).run_ranking() => permit = None,
+        let head_table_id = head.as_ref().map(|head| head.id.table_id);
+        let mut speculation = match head {
+            Some(head) => {
+                let reservation = self.reserve_memory(caller.token_id, 0)?;
+                Some(Speculation::new(self.search.clone(), head, request.clone(), reservation))
             }
-        }
-        admission.as_mut().await;
-        let (pin, reservation) = admission.as_mut().take_output().expect("it has completed")?;
-        drop(admission);
+            None => None,
+        };
+        let wait_until_idle = async {
+            match &mut speculation {
+                Some(speculation) => speculation.run_ranking().await,
+                None => sleep(SLOW_PIN_DURATION).await,
+            }
+        };
+        let suspended_search = tokio::select! {
+            () = &mut pinning => None,
+            () = wait_until_idle, if permit.is_some() => permit.take().map(SearchPermit::suspend),
+        };
+        (&mut pinning).await;
+        let pin = std::pin::Pin::new(&mut pinning).take_output().expect("it has completed")?;
+        drop(pinning);
         let (search, snapshot) = (self.search.clone(), pin.snapshot().clone());
         if may_speculate && head_table_id != Some(snapshot.id.table_id) {
             self.speculations.table_ids.insert(request.table.clone(), snapshot.id.table_id);
@@ -84,14 +99,26 @@ impl Coordinator {
                 )
                 .await;
             }
-            if may_speculate && permit.is_none() {
-                permit = Some(search.readmit_search().await?);
+            if let Some(suspended_search) = suspended_search {
+                permit = Some(search.resume_search(suspended_search).await?);
             }
             let outcome = Cursor::open(search, snapshot, barred_rows, request, reservation).await;
             drop(permit);
             outcome
         };
         Ok((pin, maybe_done(opening.boxed())))
+    }
+
+    async fn admit_search(
+        &self,
+        caller: &Caller,
+        request: &ReadRequest,
+    ) -> Result<Option<SearchPermit>> {
+        let Some((query_count, k)) = request.query_count().zip(request.k) else { return Ok(None) };
+        let head = self.find_watched_head(&request.table);
+        let row_count = head.map_or(0, |head| head.summary.row_count);
+        let demand = SearchDemand { token_id: caller.token_id, query_count, k, row_count };
+        self.search.admit_search(demand).await
     }
 
     /// Returns the newest version of a recently searched table that is known without waiting.
@@ -108,6 +135,7 @@ mod tests {
     use arrow::datatypes::Int64Type;
     use futures::TryStreamExt;
     use futures::future::try_join_all;
+    use pinrank_core::TokenId;
     use pinrank_rpc::Router;
     use tokio::time::timeout;
 
@@ -158,10 +186,7 @@ mod tests {
         let (coordinator, faults, caller) = create_coordinator(&cluster, &config);
         let (vectors, k) = (Some(table.generate_vectors(1)), Some(1));
         let request = ReadRequest { table: "photos".into(), vectors, k, ..ReadRequest::default() };
-        let start_search = async || {
-            let permit = coordinator.search.admit_search(1, 1)?;
-            coordinator.start_opening(&caller, request.clone(), permit).await
-        };
+        let start_search = || coordinator.start_opening(&caller, request.clone());
         drop(start_search().await.unwrap());
         // Lets the follower of the table open its watch.
         drop(start_search().await.unwrap());
@@ -172,8 +197,10 @@ mod tests {
         let searches = try_join_all((0..search_count).map(|_| start_search()));
         let openings = timeout(TEST_TIMEOUT, searches).await.unwrap().unwrap();
         assert!(openings.iter().all(|(pin, _)| pin.snapshot().id == table.snapshot.id));
-        assert!(coordinator.search.admit_search(1, 1).is_err());
+        assert!(coordinator.admit_search(&caller, &request).await.is_err());
+        let other_caller = Caller { token_id: TokenId::generate(), ..caller.clone() };
+        assert!(coordinator.admit_search(&other_caller, &request).await.is_ok());
         drop(openings);
-        assert!(coordinator.search.admit_search(1, 1).is_ok());
+        assert!(coordinator.admit_search(&caller, &request).await.is_ok());
     }
 }

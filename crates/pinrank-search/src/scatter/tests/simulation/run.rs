@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use parking_lot::Mutex;
 use pinrank_catalog::{Catalog, Operation, Transaction, encode_value};
 use pinrank_core::{
-    CommitId, ErrorCode, FileId, FileRef, GroupId, Metric, NodeId, TableId, TableSchema,
+    CommitId, ErrorCode, FileId, FileRef, GroupId, Metric, NodeId, TableId, TableSchema, TokenId,
 };
 use pinrank_rpc::testing::create_client;
 use pinrank_table::{LogEntry, Preloader, SHARD_COUNT, SegmentRef, Snapshot};
@@ -22,7 +22,7 @@ use super::model::{Machine, SearchMachine, WorkCounts};
 use super::scan::ScanCosts;
 use crate::SearchConfig;
 use crate::placement::{ASSIGNMENT_KEY, Assignment, ClusterView, ShardMap, plan_assignment};
-use crate::scatter::{Priority, RankRequest, SearchCluster};
+use crate::scatter::{Priority, RankRequest, SearchCluster, SearchDemand};
 use crate::testing::cluster::{create_mock_report, join_node};
 
 /// The target's rows for each search node, and its searches a second for each group of two.
@@ -272,7 +272,9 @@ pub async fn simulate_cluster(
             let cluster = clusters[arrival_rng.random_range(0..coordinator_count)].clone();
             let (request, outcomes) = (request.clone(), outcomes.clone());
             searches.spawn(async move {
-                let latency = match cluster.admit_search(1, request.k) {
+                let (token_id, row_count) = (TokenId([1; _]), request.snapshot.summary.row_count);
+                let demand = SearchDemand { token_id, query_count: 1, k: request.k, row_count };
+                let latency = match cluster.admit_search(demand).await {
                     Ok(_permit) => Some(
                         cluster.rank(request).await.map(|_| origin.elapsed() - arrival).unwrap(),
                     ),

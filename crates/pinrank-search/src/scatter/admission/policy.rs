@@ -1,0 +1,116 @@
+//! Decides which searches start, wait or are refused. It does no I/O and reads no clock.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use pinrank_core::{Result, TokenId};
+use pinrank_rpc::plan::create_capacity_error;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::flow::{Cost, Flow, LONG_WINDOW, QueueKind, Waiter};
+use super::limits::{ClusterSize, Limits};
+use crate::scatter::metrics;
+
+pub struct Policy {
+    flows: HashMap<TokenId, Flow>,
+    limits: Limits,
+    max_search_count: usize,
+    last_sequence_number: u64,
+    sweep_time: Instant,
+}
+
+impl Policy {
+    pub fn new(target_delay: Duration, max_search_count: usize, now: Instant) -> Self {
+        let limits = Limits::new(target_delay, now);
+        let (flows, last_sequence_number) = Default::default();
+        Self { flows, limits, max_search_count, last_sequence_number, sweep_time: now }
+    }
+
+    /// Returns the search's sequence number and, if it must wait, the signal of its start.
+    pub fn add_search(
+        &mut self,
+        token_id: TokenId,
+        cost: Cost,
+        queue_kind: QueueKind,
+        cluster_size: ClusterSize,
+        now: Instant,
+    ) -> Result<(u64, Option<oneshot::Receiver<()>>)> {
+        if now - self.sweep_time > LONG_WINDOW {
+            self.sweep_time = now;
+            self.flows.retain(|_, flow| {
+                flow.search_count > 0
+                    || flow.traffic.arrival_rate.get_value(now) > cost.total as f64
+            });
+        }
+        let (limits, is_new) = (&mut self.limits, queue_kind == QueueKind::New);
+        let flow = self.flows.entry(token_id).or_insert_with(|| Flow::new(now));
+        limits.cluster_size = cluster_size;
+        if is_new {
+            limits.record_arrival(token_id, flow, cost, now);
+        }
+        limits.start_waiters(flow, now);
+        let is_first = flow.waiters.first_key_value().is_none_or(|(key, _)| queue_kind < key.0);
+        let can_start = is_first && limits.can_start(flow, cost, queue_kind, now);
+        if is_new && !can_start {
+            limits.record_congestion(flow, now);
+        }
+        if is_new
+            && (flow.search_count >= self.max_search_count
+                || !can_start && !limits.can_wait(flow, cost, now))
+        {
+            flow.refusal_time = Some(now);
+            metrics::ADMISSIONS.with_label_values(&["refused"]).inc();
+            return Err(create_capacity_error(token_id, flow.search_count));
+        }
+        self.last_sequence_number += 1;
+        limits.busy_flow_count += usize::from(flow.search_count == 0);
+        flow.search_count += 1;
+        if can_start {
+            flow.set_running_cost(flow.running_cost + cost.total, now);
+            limits.update_backlog(flow, now);
+            return Ok((self.last_sequence_number, None));
+        }
+        if is_new {
+            flow.waiting_cost += cost.total;
+            limits.update_backlog(flow, now);
+            metrics::ADMISSIONS.with_label_values(&["queued"]).inc();
+        }
+        let (start_signal, receiver) = oneshot::channel();
+        let waiter = Waiter { cost, arrival_time: now, start_signal };
+        flow.waiters.insert((queue_kind, self.last_sequence_number), waiter);
+        Ok((self.last_sequence_number, Some(receiver)))
+    }
+
+    /// Ends a waiting or running search, and starts those that then fit.
+    pub fn remove_search(
+        &mut self,
+        token_id: TokenId,
+        sequence_number: u64,
+        cost: Cost,
+        start_time: Option<Instant>,
+        now: Instant,
+    ) {
+        let limits = &mut self.limits;
+        let flow = self.flows.get_mut(&token_id).expect("a token with searches is remembered");
+        flow.search_count -= 1;
+        limits.busy_flow_count -= usize::from(flow.search_count == 0);
+        let was_waiting = [QueueKind::New, QueueKind::Repeat]
+            .into_iter()
+            .any(|kind| limits.remove_waiter(flow, (kind, sequence_number)).is_some());
+        if !was_waiting {
+            flow.set_running_cost(flow.running_cost - cost.total, now);
+            limits.record_departure(flow, cost, now);
+        }
+        if let Some(start_time) = start_time {
+            limits.record_latency(now - start_time, now);
+        }
+        limits.start_waiters(flow, now);
+    }
+
+    /// Starts the searches of a token that the passing of time has made fit.
+    pub fn start_waiters(&mut self, token_id: TokenId, now: Instant) {
+        let flow = self.flows.get_mut(&token_id).expect("a token with searches is remembered");
+        self.limits.start_waiters(flow, now);
+    }
+}

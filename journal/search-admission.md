@@ -1,0 +1,79 @@
+# One admission point, fair between tokens
+
+## Problem
+
+Five controllers acted on one search, and each changed the latency that the others read ([search-overload.md](search-overload.md)). The coordinator's
+limit counted requests, had no notion of a token, and started at 384 on every coordinator.
+
+| Evidence | Cause |
+| --- | --- |
+| One token's flood of 16-vector searches had 29% of the editors' searches refused, and raised their p99 from 17 to 801 ms | One limit for all tokens, in requests |
+| 22 coordinators admitted 1.4 s of work in the first second of an overload, and then cut too far | The sum of the limits grew with their number |
+| A paused search node caused 353 refusals on 500 machines | The limit was also the queue, so a stall that filled it was an overload |
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| A cluster-wide counter or leader | A round trip on every search, or stale shares and another failure mode |
+| Refuse while nodes report a backlog | Needs no per-coordinator limit, but misses queues in links and coordinators, and refuses in every stall |
+| Rank a flood at batch priority | Exact on the nodes, but takes the batches' share, and does not protect a coordinator's own cores |
+| Max-min fair shares | Editors use 60% of the capacity. Half is less than that, so they would be refused |
+| **A limit for each token from its own throughput, with a queue in front of it** | Below |
+
+A token may run `throughput × allowed delay + base`. This has the form of FAST TCP's window. The first term sums to the cluster's throughput times the delay
+over any number of coordinators. The base of 64 vectors a group is divided among them, keeps scans efficient where one query already exceeds the delay, and makes equal tokens
+converge. Priority comes from the delay alone: a flood is held to 30 ms, so tokens that are allowed 400 ms never reach their limits.
+
+The queue separates the two questions that the old limit had to answer at once. The limit can be tight without refusing anything, and a
+refusal depends only on how long the queue is. Every refusal happens on arrival.
+
+## What the model rejected
+
+`scatter/admission/tests.rs` models one continuous scan with a capacity of 4,400 vectors a second, and editors at 2,640. Each row is one run, on top of the rows before it.
+
+| Version | Failure | Change |
+| --- | --- | --- |
+| A token may always run one search | 16-vector flood, 22 coordinators: editors' p99 275 ms | A flood whose limit is below one search pauses between them. With a smoother capacity: 119 ms |
+| The queue holds a multiple of the current throughput | A stall of 400 ms: 250 refusals, because the throughput falls with it | It follows the recent maximum |
+| Demand is arrivals plus the queue | 1,000 clients in a closed loop: p99 1,012 ms. Once they all ran, their demand equalled their throughput | Count their running searches too |
+| That, for any token with a queue | Editors with one waiting search became the flood, and stayed it: 562 refusals | Only for a token whose own rate has doubled |
+| The least delay is a constant | Where the idle latency exceeds it, a new token never gets its throughput | At least 1.5 times the latency without congestion |
+| A token's demand is scaled linearly by its ratio to the greatest | Two floods, 22 coordinators: editors queued, p99 115 ms | By the square: 76 ms |
+| A lone token is tightened like any other | The scatter simulation's stalling coordinators: p99 275 ms instead of 196 | Only after a refusal, and with a base that grows with its delay: 196 ms |
+
+**Wrong guess:** that the token with the most work should always yield. At ordinary load that is the editors' token, and one monitoring search a second
+would hold it to 30 ms.
+
+The final version, with 1, 6 and 22 coordinators:
+
+| Event | Editors' p99, ms | Editors refused | Share of the capacity answered |
+| --- | --- | --- | --- |
+| Another token sends 3 times the capacity | 56, 57, 53 | 0 | 85% |
+| The same in searches of 16 vectors | 59, 71, **115** | 0 | 86 to 91% |
+| 500 or 1,000 clients in a closed loop | 55 to 69 | 0 | 85% |
+| Two floods | 65, 60, 76 | 0 | 86 to 87% |
+| Editors alone send 3 times the capacity | 700 to 900; after 2 s about 250 | The excess, at once | 94 to 95%, also with 64 coordinators |
+
+The 115 ms is a miss: each coordinator starts the first search of a flood at once, and 22 of them are 80 ms of work. An overload first fills the 400 ms and the
+queue, about 1.2 s in all. That no longer grows with the coordinators, and two thirds of it wait outside the nodes.
+
+## The client
+
+The throttle is removed. It cut the messages of refused searches, but was a second controller, and shared its refusals among all threads of a client.
+The second attempt after a refusal now has a retry budget, so a flood costs about one message for each refused search.
+
+The balancer stays, as the choice among coordinators: it neither limits nor refuses. In its own model, with one of six coordinators slowed, the p99 in ms was:
+
+| Clients | Speed | Balancer | Fewest pending calls |
+| --- | --- | --- | --- |
+| 8 | 1/2; 1/4 | 63; 64 | 66; 103 |
+| 400 | 1/2; 1/4 | 64; 65 | 116; 1,072 |
+
+## Limits
+
+- A coordinator sees only its own tokens. A flood that has coordinators to itself is held to 100 ms, not 30.
+- Work is estimated from the vectors, the rows and K. An expensive filter shows only through its token's latency.
+- A closed loop that grows slowly is no surge, and raises everybody's latency to 400 ms before it waits.
