@@ -83,3 +83,35 @@ The host's drift exceeds these differences: unchanged search nodes took 161 to 1
 All four got the same queries 0.1 s apart, and the old build always got them first. So it alone met uncached filters on the nodes, which may overstate the first gain.
 
 **Not tried.** A compact encoding of parts and rows, or sending the parsed filter, needs a new protocol version.
+
+## Fewer hand-offs
+
+**The CPU fell by about a third, so it was again not halved.** On 500 machines a search cost its coordinator about 3 ms. Counted from the code, a search with 8 parts crossed some
+fifty task hand-offs: 30 for its messages, 9 to wake it, and about 14 for its share of a catalog read. `strace -c` showed 22 system calls: 6.5 sends, 5.8 receives,
+4.8 futexes, 2.9 polls and one write that wakes the poller. With one runtime thread instead of four, context switches fell from 10.4 to 2.5 and the CPU from 1,472 to 1,111 µs.
+Allocations were not counted; the allocator had 7 to 9% of the samples.
+
+| Change | Saves | Its share of the old profile |
+| --- | --- | --- |
+| A caller writes a small frame itself, if the connection is idle. One task holds all calls of a message batch | Three hand-offs for each message | 25%, most of it system calls that remain |
+| Only a refusal or the last reply wakes the search | Seven polls of a deep future | Not separable |
+| Searches that rank before their pin share it, and it waits for up to half of their slack | Most catalog reads, where rankings outlast pins | 22% |
+| Only the nodes parse the filter of such a search | One parse | 4.5% |
+| The spare hits are cut off by a slice | One copy of the columns | 2.3% |
+
+They were timed only together. Old and new coordinators ran at once on the same four cores of a busy Zen 5 guest, each with its own client at 440 searches a second, against one group of 8
+single-thread nodes. Each figure is one run of 5 s, in µs for a search.
+
+| Table | Mean latency | Before | After |
+| --- | --- | --- | --- |
+| 4.8M random rows of 128 dimensions | 23 to 34 ms, equal for both | 1,480; 2,049 | 1,034; 1,313 |
+| 1.6M rows of 16 dimensions | 4 ms, so no pin is shared | 1,310 | 1,195 |
+
+**Wrong guesses.**
+
+- That fewer hand-offs would remove most context switches. They fell only from 15 to 13: each of the 8 replies still wakes the poller, and so does the timer that checks for late parts.
+- That fewer messages would save much. A message interval of 750 µs cut them from 7.2 to 3.3 a search and added 3 ms, but saved 10% in one run of the old build and nothing in the new one.
+  Where a tunnel charges for each packet it should save more, so the option stays and its default is unchanged.
+
+What remains is flat: messages to nodes 29%, half of it in the kernel; parking threads 16%; the catalog 14%; merging and gathering 12%; the cursor 10%; encoding 5%.
+The next step would be one single-thread runtime for each core, with its own connections.

@@ -3,9 +3,10 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
+use futures::FutureExt;
 use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, Notify, mpsc};
 
 pub(crate) const IO_BUFFER_BYTES: usize = 32 << 10;
 pub(crate) const MAX_FRAME_BYTES: usize = i32::MAX as usize;
@@ -84,21 +85,96 @@ async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io:
     Ok(buffer.into_inner().into())
 }
 
-/// Writes frames until all senders are dropped. Frames that are queued together share a packet.
-pub(crate) async fn write_frames(
-    writer: impl AsyncWrite + Unpin,
-    mut frames: mpsc::Receiver<Frame>,
-) -> io::Result<()> {
-    let mut writer = BufWriter::with_capacity(IO_BUFFER_BYTES, writer);
-    while let Some(frame) = frames.recv().await {
-        frame.write(&mut writer).await?;
-        if frames.is_empty() {
-            // The runnable tasks were often woken by the same event, and each is about to queue a frame.
-            tokio::task::yield_now().await;
+/// The sending half of a connection.
+pub(crate) struct FrameWriter<W> {
+    writer: Mutex<BufWriter<W>>,
+    /// Tells [`Self::write_frames`] that the buffer has bytes that nobody else flushes.
+    flush_signal: Notify,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub fn new(writer: W) -> Self {
+        let writer = Mutex::new(BufWriter::with_capacity(IO_BUFFER_BYTES, writer));
+        Self { writer, flush_signal: Notify::new() }
+    }
+
+    /// Writes a small `frame` on the calling thread, which saves waking the connection's task. Returns
+    /// the frame if the connection is busy. It may overtake queued frames.
+    pub fn try_write_frame(&self, frame: Frame) -> Result<(), Frame> {
+        let is_small = HEADER_BYTES + frame.message.len() + frame.payload.len() < IO_BUFFER_BYTES;
+        let writer = self.writer.try_lock().ok();
+        let Some(mut writer) = writer.filter(|writer| is_small && writer.buffer().is_empty())
+        else {
+            return Err(frame);
+        };
+        let outcome = frame.write(&mut *writer).now_or_never();
+        assert!(matches!(outcome, Some(Ok(()))), "a frame that fits in the buffer needs no I/O");
+        if !matches!(writer.flush().now_or_never(), Some(Ok(()))) {
+            self.flush_signal.notify_one();
         }
-        if frames.is_empty() {
+        Ok(())
+    }
+
+    /// Writes frames until all senders are dropped. Frames that are queued together share a packet.
+    pub async fn write_frames(&self, mut frames: mpsc::Receiver<Frame>) -> io::Result<()> {
+        loop {
+            let mut next_frame = tokio::select! {
+                frame = frames.recv() => match frame {
+                    None => return Ok(()),
+                    frame => frame,
+                },
+                () = self.flush_signal.notified() => None,
+            };
+            let mut writer = self.writer.lock().await;
+            while let Some(frame) = next_frame {
+                frame.write(&mut *writer).await?;
+                if frames.is_empty() {
+                    // The runnable tasks were often woken by the same event, and each is about to
+                    // queue a frame.
+                    tokio::task::yield_now().await;
+                }
+                next_frame = frames.try_recv().ok();
+            }
             writer.flush().await?;
         }
     }
-    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn direct_and_queued_frames_arrive_whole_through_a_full_socket() {
+        let (writer, mut reader) = tokio::io::duplex(1000);
+        let (writer, (frames, queued_frames)) = (&FrameWriter::new(writer), mpsc::channel(4));
+        let create_message = |call_id| vec![call_id as u8; [1, 700, 5000, 40_000][call_id % 7 % 4]];
+        let send_frames = async {
+            let mut direct_count = 0;
+            for call_id in 0..200 {
+                let message = create_message(call_id).into();
+                let frame = Frame { call_id: call_id as u64, message, payload: Bytes::new() };
+                match writer.try_write_frame(frame) {
+                    Ok(()) => direct_count += 1,
+                    Err(frame) => frames.send(frame).await.ok().unwrap(),
+                }
+                for _ in 0..call_id % 3 * 100 {
+                    tokio::task::yield_now().await;
+                }
+            }
+            assert!((1..200).contains(&direct_count), "{direct_count}");
+        };
+        let receive_frames = async {
+            let mut call_ids = std::collections::BTreeSet::new();
+            while call_ids.len() < 200 {
+                let frame = Frame::read(&mut reader, MAX_FRAME_BYTES).await.unwrap();
+                assert!(frame.message == create_message(frame.call_id as usize));
+                assert!(call_ids.insert(frame.call_id));
+            }
+        };
+        tokio::select! {
+            outcome = writer.write_frames(queued_frames) => panic!("{outcome:?}"),
+            _ = async { tokio::join!(send_frames, receive_frames) } => {}
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,11 +10,12 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
-use tokio::io::{AsyncRead, BufReader};
+use tokio::io::{AsyncRead, BufReader, WriteHalf};
 use tokio::sync::{Notify, mpsc};
 
 use super::dialer::{Dialer, ResolvedAddress};
-use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG, write_frames};
+use crate::Stream;
+use crate::frame::{Frame, FrameWriter, IO_BUFFER_BYTES, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG};
 use crate::transport::{TCP_USER_TIMEOUT, set_user_timeout};
 
 const SEND_QUEUE_LENGTH: usize = 64;
@@ -35,6 +36,8 @@ struct Calls {
     /// Why the connection closed. No call is added to `pending` once it is set.
     failure: Option<Error>,
     is_kept_open: bool,
+    /// It is absent while the task connects.
+    writer: Weak<FrameWriter<WriteHalf<Stream>>>,
 }
 
 impl Calls {
@@ -88,8 +91,16 @@ impl Connection {
     ) -> Result<Frame> {
         let (reply_sender, mut replies) = unbounded();
         let call = self.register_call(reply_sender)?;
-        // If the task has ended, it reports the cause through `replies`.
-        let _ = self.frames.send(Frame { call_id: call.call_id, message, payload }).await;
+        let frame = Frame { call_id: call.call_id, message, payload };
+        let writer = self.calls.lock().writer.upgrade();
+        let outcome = match writer {
+            Some(writer) => writer.try_write_frame(frame),
+            None => Err(frame),
+        };
+        if let Err(frame) = outcome {
+            // If the task has ended, it reports the cause through `replies`.
+            let _ = self.frames.send(frame).await;
+        }
         loop {
             match replies.next().await.ok_or_else(create_closed_error)?? {
                 frame if frame.call_id == call.call_id => return Ok(frame),
@@ -144,8 +155,10 @@ async fn exchange_frames(
     let stream = dialer.open_native_stream(target, None).await?;
     set_user_timeout(&stream, TCP_USER_TIMEOUT).map_err(Error::unavailable)?;
     let (reader, writer) = tokio::io::split(stream);
+    let writer = Arc::new(FrameWriter::new(writer));
+    calls.lock().writer = Arc::downgrade(&writer);
     let outcome = tokio::select! {
-        outcome = write_frames(writer, queued_frames) => outcome,
+        outcome = writer.write_frames(queued_frames) => outcome,
         outcome = deliver_replies(reader, calls) => outcome,
         () = close_when_idle(calls) => Ok(()),
     };

@@ -28,7 +28,7 @@ pub(crate) use self::router::{Ping, ReplyChannel};
 pub use self::router::{ReplySender, Router};
 use crate::codec::{decode_call_header, encode_error};
 use crate::frame::{
-    Frame, FrameHeader, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length, write_frames,
+    Frame, FrameHeader, FrameWriter, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length,
 };
 use crate::handshake::{Hello, answer_hello, is_native_stream};
 use crate::trace::RequestTrace;
@@ -98,10 +98,11 @@ impl RpcServer {
             };
         }
         let (reader, writer) = tokio::io::split(stream);
+        let writer = FrameWriter::new(writer);
         let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_LENGTH);
         tokio::select! {
             outcome = self.dispatch_calls(reader, hello.token.into(), replies) => outcome,
-            outcome = write_frames(writer, queued_replies) => outcome,
+            outcome = writer.write_frames(queued_replies) => outcome,
         }
     }
 

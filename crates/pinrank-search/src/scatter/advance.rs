@@ -97,6 +97,10 @@ impl ProvisionalRanking {
             return Ok(None);
         };
         let indexes: Option<Vec<_>> = rows.iter().map(find_row).collect();
-        Ok(indexes.map(|indexes| interleave_record_batch(&[attached], &indexes)).transpose()?)
+        let Some(indexes) = indexes else { return Ok(None) };
+        if indexes.iter().enumerate().all(|(index, row)| row.1 == index) {
+            return Ok(Some(attached.slice(0, indexes.len())));
+        }
+        Ok(Some(interleave_record_batch(&[attached], &indexes)?))
     }
 }

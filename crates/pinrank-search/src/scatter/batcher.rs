@@ -3,25 +3,29 @@
 //! A message batch is one message to each node that has waiting parts. A token bucket limits the rate
 //! of messages: a batch waits only while the bucket is empty and an earlier batch is unanswered. So a
 //! coordinator adds no latency below that rate, and spends a bounded share of a core above it.
+//! One task sends a batch and receives its replies, because waking others would cost more than that.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pinrank_core::Error;
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use super::deliveries::PartSender;
 use super::metrics;
 use super::remote_node::{PendingMessage, RemoteNode};
 use super::reply_budget::ReplyBudget;
 use super::traffic_class::TrafficClass;
-use crate::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
+use crate::protocol::{Operation, Part, PartMessage, PartReplies};
 
 /// Longer than a full batch queue plus a cold load. Hedges and pings react much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
@@ -29,11 +33,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// The size of the token bucket, as the time in which it fills. It absorbs bursts of random arrivals.
 const BURST_DURATION: Duration = Duration::from_millis(30);
 
-/// A part with its destination. Dropping the receiver of `sender` cancels it.
+/// A part with its destination.
 pub(super) struct OutgoingPart<O: Operation> {
     pub node: Arc<RemoteNode>,
     pub part: Part<O>,
-    pub sender: oneshot::Sender<PartResult<O::Output>>,
+    pub sender: PartSender<O::Output>,
 }
 
 pub(super) struct MessageBatcher<O: Operation> {
@@ -84,24 +88,32 @@ async fn send_batches<O: Operation>(
     mut queue: mpsc::UnboundedReceiver<Vec<OutgoingPart<O>>>,
     batch_count: Arc<AtomicU64>,
 ) {
-    let (mut calls, mut next_batch_time) = (JoinSet::new(), Instant::now());
-    while let Some(mut parts) = queue.recv().await {
-        while calls.try_join_next().is_some() {}
+    let (mut calls, mut next_batch_time) = (FuturesUnordered::new(), Instant::now());
+    loop {
+        let mut parts = tokio::select! {
+            biased;
+            Some(_) = calls.next() => continue,
+            parts = queue.recv() => match parts {
+                Some(parts) => parts,
+                None => return,
+            },
+        };
         if Instant::now() < next_batch_time {
-            let all_replies = async { while calls.join_next().await.is_some() {} };
+            let all_replies = async { while calls.next().await.is_some() {} };
             timeout_at(next_batch_time, all_replies).await.ok();
         }
         batch_count.fetch_add(1, Ordering::Relaxed);
         parts.extend(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
         let mut messages: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
+        for part in parts.into_iter().filter(|part| !part.sender.is_cancelled()) {
             messages.entry(part.node.id).or_default().push(part);
         }
         let now = Instant::now();
         next_batch_time = next_batch_time.clamp(now - BURST_DURATION, now)
             + message_interval * messages.len() as u32;
         for parts in messages.into_values() {
-            calls.spawn(send_message(traffic_class, parts));
+            // A panic fails only the parts of its message.
+            calls.push(AssertUnwindSafe(send_message(traffic_class, parts)).catch_unwind());
         }
     }
 }
@@ -125,14 +137,14 @@ fn send_message<O: Operation>(
             replies.restore_payload::<O>(payload);
             for (index, result) in replies.results {
                 if let Some(sender) = senders.lock().get_mut(index).and_then(Option::take) {
-                    sender.send(result).ok();
+                    sender.send_result(result);
                 }
             }
         };
         let cancellation = poll_fn(|context| {
             for slot in senders.lock().iter_mut() {
                 // Closed senders are removed: tokio lets a task poll only so many before it yields.
-                slot.take_if(|sender| sender.poll_closed(context).is_ready());
+                slot.take_if(|sender| sender.poll_cancellation(context).is_ready());
                 if slot.is_some() {
                     return Poll::Pending;
                 }
@@ -146,7 +158,7 @@ fn send_message<O: Operation>(
             let address = &node.address;
             node.rpc_client.call_streaming(address, &message, CALL_TIMEOUT, deliver_replies).await
         };
-        if senders.lock().iter().flatten().all(oneshot::Sender::is_closed) {
+        if senders.lock().iter().flatten().all(PartSender::is_cancelled) {
             return;
         }
         let error = tokio::select! {
@@ -156,7 +168,7 @@ fn send_message<O: Operation>(
         };
         for sender in senders.into_inner().into_iter().flatten() {
             let error = error.clone().unwrap_or_else(|| Error::internal("a part got no reply"));
-            sender.send(Err(error.into())).ok();
+            sender.send_result(Err(error.into()));
         }
     }
 }

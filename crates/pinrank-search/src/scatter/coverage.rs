@@ -8,18 +8,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::trace::{get_request_id, record_note};
 use pinrank_table::Snapshot;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::attempts::{Attempt, AttemptState, NodeChooser};
 use super::batcher::{MessageBatcher, OutgoingPart};
+use super::deliveries::Deliveries;
 use super::metrics;
 use super::remote_node::{Availability, RemoteNode};
 use super::replica_choice::{NodeLoad, compute_node_costs};
@@ -105,8 +103,7 @@ impl<O: Operation> Scatterer<O> {
         }
         self.get_hedge_budget(traffic_class).record_request();
         let draw_number = self.batcher.get_draw_number(traffic_class);
-        let (start_time, mut deliveries, mut sent_count) =
-            (Instant::now(), FuturesUnordered::new(), 0);
+        let (start_time, mut deliveries) = (Instant::now(), Deliveries::new());
         let mut progress = Progress {
             request,
             start_time,
@@ -122,24 +119,22 @@ impl<O: Operation> Scatterer<O> {
         ));
         loop {
             self.assign_shards(&mut progress)?;
-            let mut parts = Vec::new();
-            for (index, attempt) in progress.attempts.iter().enumerate().skip(sent_count) {
+            let new_attempts = &progress.attempts[deliveries.count_parts()..];
+            let mut parts = Vec::with_capacity(new_attempts.len());
+            for (sender, attempt) in deliveries.add_parts(new_attempts.len()).zip(new_attempts) {
                 let (selection, operation) = create_part(&attempt.shard_indexes);
                 let (request_id, waits_for_loads) = (get_request_id(), attempt.waits_for_loads);
                 let part = Part { request_id, snapshot, selection, waits_for_loads, operation };
-                let (sender, receiver) = oneshot::channel();
                 parts.push(OutgoingPart { node: attempt.node.clone(), part, sender });
-                deliveries.push(receiver.map(move |delivery| (index, delivery)));
             }
-            sent_count = progress.attempts.len();
             if !parts.is_empty() {
                 self.batcher.send_parts(parts, traffic_class);
             }
             tokio::select! {
                 biased;
-                Some((index, delivery)) = deliveries.next() => {
-                    let delivery = delivery.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
-                    progress.record_delivery(index, delivery)?;
+                delivery = deliveries.receive_result() => {
+                    let (index, result) = delivery?;
+                    progress.record_delivery(index, result)?;
                     if progress.uncovered_count == 0 {
                         let (method, count) = (O::METHOD, progress.attempts.len());
                         let address = &progress.attempts[index].node.address;

@@ -7,6 +7,7 @@ mod batcher;
 mod capacity;
 mod changes;
 mod coverage;
+mod deliveries;
 mod merge;
 mod metrics;
 mod preload;

@@ -61,7 +61,7 @@ pub struct Limits {
     /// When a search last could not start at once.
     congestion_time: Option<Instant>,
     /// The mean time for which a search runs, and the time of its last sample.
-    latency: Duration,
+    pub latency: Duration,
     latency_time: Option<Instant>,
     /// The least `latency` since the present congestion began.
     base_latency: Duration,

@@ -137,6 +137,11 @@ impl SearchCluster {
         self.state.admission.acquire_repeat_permit(search.0, self.get_cluster_size()).await
     }
 
+    /// Returns the recent mean time for which an interactive search ranks.
+    pub fn get_ranking_latency(&self) -> Duration {
+        self.state.admission.0.lock().get_latency()
+    }
+
     fn get_cluster_size(&self) -> ClusterSize {
         let routes = self.state.routes.get_routes().unwrap_or_default();
         let group_count = if self.state.prefers_first_group { 1 } else { routes.groups.len() };

@@ -108,6 +108,10 @@ impl Policy {
         limits.start_waiters(flow, now);
     }
 
+    pub fn get_latency(&self) -> Duration {
+        self.limits.latency
+    }
+
     /// Starts the searches of a token that the passing of time has made fit.
     pub fn start_waiters(&mut self, token_id: TokenId, now: Instant) {
         let flow = self.flows.get_mut(&token_id).expect("a token with searches is remembered");

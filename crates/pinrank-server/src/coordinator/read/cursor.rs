@@ -98,13 +98,18 @@ impl Cursor {
 
     /// Checks everything in `request` that depends on the schema.
     pub fn validate_request(schema: &TableSchema, request: &ReadRequest) -> Result<()> {
+        Self::validate_vectors(schema, request)?;
+        request.filter.as_ref().map(|filter| Predicate::parse(filter, schema)).transpose()?;
+        schema.select_columns(request.columns.as_deref()).map(drop)
+    }
+
+    pub fn validate_vectors(schema: &TableSchema, request: &ReadRequest) -> Result<()> {
         for (index, vector) in request.vectors.iter().flatten().enumerate() {
             schema
                 .validate_query(vector)
                 .map_err(|error| error.with_context(format_args!("vectors[{index}]")))?;
         }
-        request.filter.as_ref().map(|filter| Predicate::parse(filter, schema)).transpose()?;
-        schema.select_columns(request.columns.as_deref()).map(drop)
+        Ok(())
     }
 
     /// Fixes the row counts of the result, and reads its first block.

@@ -11,6 +11,7 @@ mod ranked;
 mod read_ahead;
 mod selected;
 mod service;
+mod shared_pin;
 mod speculation;
 mod stream_memory;
 #[cfg(test)]
@@ -198,7 +199,7 @@ impl Coordinator {
     }
 
     pub async fn start_read(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         open: OpenRead,
         policy: LeasePolicy,
@@ -234,7 +235,7 @@ impl Coordinator {
     }
 
     async fn open_cursor(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         OpenRead { request, is_server_held, max_unleased_bytes, .. }: OpenRead,
         policy: LeasePolicy,

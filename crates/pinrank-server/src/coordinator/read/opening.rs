@@ -17,11 +17,12 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_search::scatter::{SearchDemand, SearchPermit};
-use pinrank_table::{Pin, Snapshot};
+use pinrank_table::Pin;
 use tokio::time::sleep;
 
 use super::barred_rows::BarredRows;
 use super::cursor::{Cursor, count_request_bytes};
+use super::shared_pin::PinGroups;
 use super::speculation::Speculation;
 use crate::coordinator::Coordinator;
 
@@ -33,31 +34,37 @@ const SLOW_PIN_DURATION: Duration = Duration::from_millis(100);
 type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
 
 pub(in crate::coordinator) struct Speculations {
-    /// The ID that each table name had when it was last searched.
-    table_ids: Cache<String, TableId>,
+    /// The ID that each table name had when it was last searched, and its pins.
+    tables: Cache<String, (TableId, Arc<PinGroups>)>,
 }
 
 impl Default for Speculations {
     fn default() -> Self {
-        Self { table_ids: Cache::new(MAX_TABLE_ID_HINT_COUNT) }
+        Self { tables: Cache::new(MAX_TABLE_ID_HINT_COUNT) }
     }
 }
 
 impl Coordinator {
     /// Returns the pin of `request` and the cursor that is being opened on its snapshot.
     pub(super) async fn start_opening(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         request: ReadRequest,
     ) -> Result<(Pin, Opening)> {
         request.validate()?;
         let reservation = self.reserve_memory(caller.token_id, count_request_bytes(&request))?;
-        let mut permit = self.admit_search(caller, &request).await?;
+        let known_table = self.speculations.tables.get(&request.table);
+        let find_head = || self.context.tables.find_cached_head(known_table.as_ref()?.0);
+        let row_count = find_head().map_or(0, |head| head.summary.row_count);
+        let mut permit = self.admit_search(caller, &request, row_count).await?;
         reservation.grow_to(Cursor::estimate_bytes(&request))?;
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
-        let mut pinning = maybe_done(self.pin_for_caller(caller, &request));
-        let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
+        let head = may_speculate.then(find_head).flatten();
+        let mut pinning = maybe_done(match known_table.as_ref().filter(|_| head.is_some()) {
+            Some((_, groups)) => self.pin_during_ranking(groups, caller, &request).boxed(),
+            None => self.pin_for_caller(caller, &request),
+        });
         let head_table_id = head.as_ref().map(|head| head.id.table_id);
         let mut speculation = match head {
             Some(head) => {
@@ -81,7 +88,8 @@ impl Coordinator {
         drop(pinning);
         let (search, snapshot) = (self.search.clone(), pin.snapshot().clone());
         if may_speculate && head_table_id != Some(snapshot.id.table_id) {
-            self.speculations.table_ids.insert(request.table.clone(), snapshot.id.table_id);
+            let known_table = (snapshot.id.table_id, Arc::default());
+            self.speculations.tables.insert(request.table.clone(), known_table);
         }
         // A speculation reads the latest version, which has no barred row.
         let barred_rows = BarredRows::load(caller, &pin).await?;
@@ -113,17 +121,11 @@ impl Coordinator {
         &self,
         caller: &Caller,
         request: &ReadRequest,
+        row_count: u64,
     ) -> Result<Option<SearchPermit>> {
         let Some((query_count, k)) = request.query_count().zip(request.k) else { return Ok(None) };
-        let head = self.find_watched_head(&request.table);
-        let row_count = head.map_or(0, |head| head.summary.row_count);
         let demand = SearchDemand { token_id: caller.token_id, query_count, k, row_count };
         self.search.admit_search(demand).await
-    }
-
-    /// Returns the newest version of a recently searched table that is known without waiting.
-    fn find_watched_head(&self, table_name: &str) -> Option<Arc<Snapshot>> {
-        self.context.tables.find_cached_head(self.speculations.table_ids.get(table_name)?)
     }
 }
 
@@ -135,7 +137,7 @@ mod tests {
     use arrow::datatypes::Int64Type;
     use futures::TryStreamExt;
     use futures::future::try_join_all;
-    use pinrank_core::TokenId;
+    use pinrank_core::{SnapshotId, TokenId};
     use pinrank_rpc::Router;
     use tokio::time::timeout;
 
@@ -147,6 +149,11 @@ mod tests {
         TEST_TIMEOUT, TestCluster, add_mock_route, create_config,
     };
     use pinrank_search::testing::table::TestTable;
+
+    fn get_watched_head(coordinator: &Coordinator) -> SnapshotId {
+        let (table_id, _) = coordinator.speculations.tables.get("photos").unwrap();
+        coordinator.context.tables.find_cached_head(table_id).unwrap().id
+    }
 
     #[tokio::test]
     async fn outdated_search_omits_the_rows_that_its_pin_deletes() {
@@ -166,7 +173,7 @@ mod tests {
         assert_eq!(search_ids().await, old_ids);
         faults.stall_open_watches();
         table.delete_rows(|id| id == old_ids[0]).await;
-        assert_ne!(coordinator.find_watched_head("photos").unwrap().id, table.snapshot.id);
+        assert_ne!(get_watched_head(&coordinator), table.snapshot.id);
 
         let counter = SPECULATIONS.with_label_values(&["advanced"]);
         let (old_count, ids) = (counter.get(), search_ids().await);
@@ -192,15 +199,15 @@ mod tests {
         drop(start_search().await.unwrap());
         faults.stall_open_watches();
         table.append_random_segments(&[10]).await;
-        assert_ne!(coordinator.find_watched_head("photos").unwrap().id, table.snapshot.id);
+        assert_ne!(get_watched_head(&coordinator), table.snapshot.id);
 
         let searches = try_join_all((0..search_count).map(|_| start_search()));
         let openings = timeout(TEST_TIMEOUT, searches).await.unwrap().unwrap();
         assert!(openings.iter().all(|(pin, _)| pin.snapshot().id == table.snapshot.id));
-        assert!(coordinator.admit_search(&caller, &request).await.is_err());
+        assert!(coordinator.admit_search(&caller, &request, 0).await.is_err());
         let other_caller = Caller { token_id: TokenId::generate(), ..caller.clone() };
-        assert!(coordinator.admit_search(&other_caller, &request).await.is_ok());
+        assert!(coordinator.admit_search(&other_caller, &request, 0).await.is_ok());
         drop(openings);
-        assert!(coordinator.admit_search(&caller, &request).await.is_ok());
+        assert!(coordinator.admit_search(&caller, &request, 0).await.is_ok());
     }
 }

@@ -108,7 +108,8 @@ async fn prepare_search(
     mut request: ReadRequest,
     reservation: Reservation,
 ) -> Result<PreparedSearch> {
-    Cursor::validate_request(&snapshot.schema, &request)?;
+    // The ranking refuses an invalid filter.
+    Cursor::validate_vectors(&snapshot.schema, &request)?;
     let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
     let query_rows =
         Cursor::resolve_vector_ids(&search, &snapshot, &mut request, &reservation).await?;
