@@ -37,6 +37,7 @@ from .records import (
     TakedownList,
     TokenInfo,
     VersionInfo,
+    WriteInfo,
 )
 from .result import Result
 from .snapshot import Partition, Snapshot
@@ -78,6 +79,7 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "VersionInfo",
+    "WriteInfo",
     "connect",
 ]
 

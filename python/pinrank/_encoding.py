@@ -60,6 +60,15 @@ def _convert_to_list(value: Any) -> list[Any]:
 encode_json = json.JSONEncoder(default=convert_argument, separators=(",", ":")).encode
 
 
+def format_time(name: str, time: datetime.datetime | str | None) -> str | None:
+    """Return the JSON form of the argument `name`."""
+    if not isinstance(time, datetime.datetime):
+        return time
+    if time.utcoffset() is None:
+        raise InvalidArgumentError(f"{name} is {time}, which has no time zone; set its tzinfo")
+    return time.astimezone(datetime.timezone.utc).isoformat()
+
+
 def convert_update_values(values: Mapping[str, object]) -> dict[str, Any]:
     """Return the JSON form of the `values` of an update."""
     if not isinstance(values, Mapping):

@@ -246,6 +246,7 @@ class AsyncTable(_AsyncReader[Table]):
     take_down = _wrap_method(Table.take_down)
     lift_takedown = _wrap_method(Table.lift_takedown)
     list_takedowns = _wrap_method(Table.list_takedowns)
+    history = _wrap_method(Table.history)
     describe_erasure = _wrap_method(Table.describe_erasure)
     list_erasures = _wrap_method(Table.list_erasures)
     _poll_erasure = _wrap_method(Table._poll_erasure)

@@ -68,6 +68,18 @@ class LostRows(TypedDict):
     id_range: list[int]
 
 
+class WriteInfo(TypedDict):
+    """One write in a table's history. `token` is a token's ID, and `time` is RFC 3339."""
+
+    version: int
+    sequence: int
+    time: str
+    token: str | None
+    operation: str
+    reason: str
+    ids: list[int]
+
+
 class Retention(TypedDict):
     """How many of the newest versions are retained, and for how long a superseded one is."""
 

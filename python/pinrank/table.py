@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import datetime
 import json
 import time
 from collections.abc import Mapping, Sequence
@@ -10,7 +11,7 @@ from typing import TYPE_CHECKING, Any, cast
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, convert_update_values, encode_json, resolve_table_id
+from ._encoding import RowIds, convert_update_values, encode_json, format_time, resolve_table_id
 from ._sources import ArrowData
 from .errors import DeadlineExceededError, InvalidArgumentError, PinrankError
 from .reader import Reader
@@ -27,6 +28,7 @@ from .records import (
     TakedownInfo,
     TakedownList,
     VersionInfo,
+    WriteInfo,
 )
 from .snapshot import Snapshot
 
@@ -181,6 +183,27 @@ class Table(Reader):
                 return {"id_count": id_count, "takedowns": list(takedowns.values())}
             body["page_token"] = page["next_page_token"]
 
+    def history(
+        self, ids: RowIds | None = None, *, since: datetime.datetime | str | None = None
+    ) -> list[WriteInfo]:
+        """List the writes that changed one of `ids`, from the time `since` on, in commit order.
+
+        Without `ids`, list every write with all its IDs. The history has no row values, and
+        outlives retention, erasures and the lifting of a takedown. It needs the write role.
+        """
+        # Each page repeats `ids`, which may be an iterator.
+        body = json.loads(encode_json({"ids": ids, "since": format_time("since", since)}))
+        writes: dict[tuple[int, int], WriteInfo] = {}
+        while True:
+            page = self._call_action("list_history", **body)
+            for part in page["writes"]:
+                part_ids, part["ids"] = part["ids"], []
+                write = writes.setdefault((part["version"], part["sequence"]), part)
+                write["ids"].extend(map(int, part_ids))
+            if "next_page_token" not in page:
+                return list(writes.values())
+            body["page_token"] = page["next_page_token"]
+
     def erase(
         self,
         ids: RowIds,
@@ -268,14 +291,19 @@ class Table(Reader):
         return self._commit_action("restore_version", conditions, request_id, version=version)
 
     def pin(
-        self, version: int | None = None, *, tag: str | None = None, ttl_seconds: int | None = None
+        self,
+        version: int | None = None,
+        *,
+        tag: str | None = None,
+        as_of: datetime.datetime | str | None = None,
+        ttl_seconds: int | None = None,
     ) -> Snapshot:
-        """Lease `version`, the version that `tag` names, or else the latest.
+        """Lease `version`, the version of `tag`, the newest at the time `as_of`, or the latest.
 
         The lease outlives its last renewal by `ttl_seconds` (default 60, at least 2).
         """
         body = {"table": self.name, "version": version, "tag": tag, "ttl_seconds": ttl_seconds}
-        body["table_id"] = resolve_table_id(version)
+        body.update(table_id=resolve_table_id(version), as_of=format_time("as_of", as_of))
         handle = self._client._get_connection().pin_snapshot(encode_json(body))
         return Snapshot(self._client, handle)
 

@@ -113,14 +113,17 @@ impl Client {
     }
 
     fn pin_snapshot(&self, py: Python<'_>, body: &str) -> PyResult<Snapshot> {
-        let (PinSnapshot { table, version, tag, ttl_seconds }, table_id) =
+        let (PinSnapshot { table, version, tag, as_of, ttl_seconds }, table_id) =
             parse_json_with_field("arguments", body.as_bytes(), MAX_REQUEST_BYTES, "table_id")
                 .map_err(|error| reject_argument(py, "pin", error.message))?;
         let mut table = Table::new(self.0.get(py)?.clone(), &table);
         if let Some(table_id) = table_id {
             table = table.with_table_id(table_id);
         }
-        Snapshot::new(py, block_on(py, table.pin_with(PinOptions { version, tag, ttl_seconds }))?)
+        Snapshot::new(
+            py,
+            block_on(py, table.pin_with(PinOptions { version, tag, as_of, ttl_seconds }))?,
+        )
     }
 
     fn open_snapshot(&self, py: Python<'_>, lease: &str) -> PyResult<Snapshot> {

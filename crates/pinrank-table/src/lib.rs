@@ -7,6 +7,7 @@ mod display;
 mod dropped_blobs;
 mod fingerprint;
 mod gc;
+mod history;
 mod ingest;
 mod keys;
 mod lease;

@@ -1,6 +1,6 @@
 //! One node's entry point to all tables.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pinrank_catalog::{Catalog, ClusterClock, KeyValue, Operation, Transaction, encode_value};
@@ -13,6 +13,7 @@ use crate::blocklist::{BlocklistFileCache, DroppedRecord};
 use crate::commit::mark_outcome_unknown;
 use crate::compaction::ConfinedFiles;
 use crate::gc::{Collectors, LiveFileCache};
+use crate::history::Histories;
 use crate::ingest::UploadBudget;
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 use crate::lease::{LeaseCache, RangeLeases};
@@ -20,7 +21,7 @@ use crate::log::{TableLog, TableState};
 use crate::segment::PackFilterCache;
 use crate::shared_read::SharedReader;
 use crate::snapshot::OpenTables;
-use crate::{PatchFiles, Snapshot, TableSelector};
+use crate::{LocalRowSource, PatchFiles, RowSource, Snapshot, TableSelector};
 
 /// How long a node keeps the watch and the range lease of a table that it does not use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,6 +57,8 @@ pub(crate) struct TablesInner {
     pub collectors: Collectors,
     pub pack_filters: PackFilterCache,
     pub confined_files: ConfinedFiles,
+    pub histories: Histories,
+    row_source: OnceLock<Arc<dyn RowSource>>,
     pub dropped_table_runs: SharedRuns<Result<()>>,
     pub live_files: tokio::sync::Mutex<LiveFileCache>,
 }
@@ -95,6 +98,8 @@ impl Tables {
             collectors: Collectors::new(),
             pack_filters: PackFilterCache::new(),
             confined_files: ConfinedFiles::new(),
+            histories: Histories::new(),
+            row_source: OnceLock::new(),
             dropped_table_runs: SharedRuns::default(),
             live_files: tokio::sync::Mutex::default(),
         };
@@ -113,6 +118,18 @@ impl Tables {
 
     pub(crate) fn upload_budget(&self) -> &UploadBudget {
         &self.inner.upload_budget
+    }
+
+    /// Has the history read IDs from `row_source`, instead of loading segments into this process.
+    pub(crate) fn set_row_source(&self, row_source: Arc<dyn RowSource>) {
+        self.inner.row_source.get_or_init(|| row_source);
+    }
+
+    pub(crate) fn get_row_source(&self) -> &dyn RowSource {
+        &**self
+            .inner
+            .row_source
+            .get_or_init(|| Arc::new(LocalRowSource::new(self.storage().clone())))
     }
 
     /// Returns the reader of patch values.

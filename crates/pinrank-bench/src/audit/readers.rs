@@ -81,6 +81,7 @@ pub(super) async fn record_pin(
     ttl_seconds: u64,
 ) -> Option<(LeaseId, u64)> {
     let pin = PinSnapshot {
+        as_of: None,
         table: context.table.clone(),
         version: None,
         tag: None,

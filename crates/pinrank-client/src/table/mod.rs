@@ -1,5 +1,6 @@
 //! Handles to tables, snapshots and partitions: conveniences over [`Client`]'s calls.
 
+mod history;
 mod partition;
 mod query;
 mod snapshot;
@@ -7,6 +8,7 @@ mod snapshot;
 use std::pin::pin;
 
 use arrow::datatypes::SchemaRef;
+use chrono::{DateTime, Utc};
 use futures::{Stream, TryStreamExt, stream};
 use pinrank_core::api::{
     Acknowledgment, Action, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot,
@@ -54,6 +56,8 @@ pub struct PinOptions {
     pub version: Option<u64>,
     /// A tag, in place of `version`.
     pub tag: Option<String>,
+    /// A time, in place of `version`. It selects the version that was the newest then.
+    pub as_of: Option<DateTime<Utc>>,
     /// How long the lease lasts without renewal. The default is 60.
     pub ttl_seconds: Option<u64>,
 }
@@ -181,8 +185,9 @@ impl Table {
 
     /// Leases the version that `options` selects.
     pub async fn pin_with(&self, options: PinOptions) -> Result<Snapshot> {
-        let PinOptions { version, tag, ttl_seconds } = options;
-        let action = PinSnapshot { table: self.name().to_owned(), version, tag, ttl_seconds };
+        let PinOptions { version, tag, as_of, ttl_seconds } = options;
+        let action =
+            PinSnapshot { table: self.name().to_owned(), version, tag, as_of, ttl_seconds };
         Ok(Snapshot::new(self.client.clone(), self.call_action(&action).await?))
     }
 

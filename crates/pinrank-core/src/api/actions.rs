@@ -1,5 +1,6 @@
 //! The bodies of Flight actions and of `DoPut`.
 
+use chrono::{DateTime, Utc};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -7,10 +8,11 @@ use serde_json::{Map, Value};
 use super::acknowledgment::{Acknowledgment, TakedownList};
 use super::display::TableDisplay;
 use super::encoding::{
-    deserialize_ids, deserialize_rows, deserialize_update_values, deserialize_usable_values,
-    deserialize_write_ids,
+    deserialize_ids, deserialize_rows, deserialize_time, deserialize_update_values,
+    deserialize_usable_values, deserialize_write_ids,
 };
 use super::erasure::{ErasureList, ErasureStatus};
+use super::history::{ChangePage, HistoryPage};
 use super::import::{
     ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
 };
@@ -258,6 +260,32 @@ define_actions! {
         pub dropped_table_id: Option<TableId>,
     } -> TakedownList;
 
+    /// Lists one page of a table's writes, with their times, tokens and reasons.
+    "list_history", Write, Idempotent: ListHistory {
+        /// The table's name.
+        pub table: String,
+        /// Lists only the writes that changed these IDs, and only these of their IDs.
+        #[serde(default, deserialize_with = "deserialize_write_ids")]
+        pub ids: Option<Vec<i64>>,
+        /// Lists only the writes from this time on.
+        #[serde(default, deserialize_with = "deserialize_time")]
+        pub since: Option<DateTime<Utc>>,
+        /// The `next_page_token` of the previous page.
+        pub page_token: Option<String>,
+    } -> HistoryPage;
+
+    /// Lists one page of the IDs that have changed after a version, in commit order.
+    "list_changes", Read, Idempotent: ListChanges {
+        /// The table's name.
+        pub table: String,
+        /// Starts after this version. With 0, the feed inserts every row.
+        pub from_version: Option<u64>,
+        /// The `cursor` of an earlier page, in place of `from_version`.
+        pub cursor: Option<String>,
+        /// Ends with this version. The default is the latest.
+        pub to_version: Option<u64>,
+    } -> ChangePage;
+
     /// Lists the dropped tables whose takedowns are kept.
     "list_dropped_tables", Admin, Idempotent: ListDroppedTables {} -> DroppedTableList;
 
@@ -299,6 +327,9 @@ define_actions! {
         pub version: Option<u64>,
         /// A tag, in place of `version`.
         pub tag: Option<String>,
+        /// A time, in place of `version`. It selects the version that was the newest then.
+        #[serde(default, deserialize_with = "deserialize_time", skip_serializing_if = "Option::is_none")]
+        pub as_of: Option<DateTime<Utc>>,
         /// How long the lease lasts without renewal. The default is 60.
         pub ttl_seconds: Option<u64>,
     } -> PinnedSnapshot;

@@ -6,6 +6,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use chrono::{DateTime, Utc};
 use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -92,6 +93,22 @@ pub(super) fn deserialize_usable_values<'de, D: Deserializer<'de>>(
         Ok(_) => Err(de::Error::custom("usable_values must be a list")),
         Err(error) => Err(de::Error::custom(error.message)),
     }
+}
+
+/// Parses a time, which must state its offset from UTC.
+pub fn parse_time(text: &str) -> Result<DateTime<Utc>> {
+    text.parse().map_err(|_| {
+        Error::invalid_argument(format!(
+            "time '{text:.64}' is not RFC 3339 with an offset, such as 2027-01-10T08:00:00Z"
+        ))
+    })
+}
+
+pub(super) fn deserialize_time<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<DateTime<Utc>>, D::Error> {
+    let time = Option::<String>::deserialize(deserializer)?.map(|text| parse_time(&text));
+    time.transpose().map_err(|error| de::Error::custom(error.message))
 }
 
 pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(

@@ -8,7 +8,7 @@ use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::Caller;
 use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector, TableSelector};
 
-use super::json_merge::reserve_parsed_rows;
+use super::json_merge::{merge_json_rows, reserve_parsed_rows};
 use super::read::create_selector;
 use super::{Coordinator, metrics};
 use crate::status;
@@ -35,6 +35,7 @@ impl Coordinator {
     ) -> Result<Vec<u8>> {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
+        let write_as = |caller: &Caller| writer.with_token(caller.token_id);
         let mut merge_permit = None;
         if name == Merge::NAME {
             context.authenticator.authorize_header(authorization, Merge::ROLE)?;
@@ -78,23 +79,25 @@ impl Coordinator {
         }
 
         dispatch! {
-            Delete(action) => writer.delete(action).await,
-            Update(action) => writer.update(action).await,
-            Merge(action) => self.merge_json_rows(action, id_syntax, merge_permit).await,
-            TakeDown(action) => writer.take_down(action).await,
-            LiftTakedown(action) in table => writer.lift_takedown(action, table.table_id).await,
+            Delete(action, caller) => write_as(caller).delete(action).await,
+            Update(action, caller) => write_as(caller).update(action).await,
+            Merge(action, caller) => merge_json_rows(&write_as(caller), action, id_syntax, merge_permit).await,
+            TakeDown(action, caller) => write_as(caller).take_down(action).await,
+            LiftTakedown(action, caller) in table => write_as(caller).lift_takedown(action, table.table_id).await,
             ListTakedowns(action) in table => self.list_takedowns(table, action).await,
+            ListHistory(action) in table => tables.list_history(table, action).await,
+            ListChanges(action) in table => tables.list_changes(table, action).await,
             ListDroppedTables(_) => Ok(DroppedTableList { tables: tables.list_dropped_tables().await? }),
             DiscardTakedowns(action) => tables.discard_dropped_blocklist(&action.table, action.table_id).await.map(|()| Empty {}),
             DescribeLineage(_) in table => tables.read_lineage(table).await,
             ExtendLineage(action, caller) in table => self.extend_lineage(table, action, caller).await,
             ListRelatedTables(action, caller) => self.list_related_tables(action, caller).await,
-            RestoreVersion(action) => writer.restore_version(action).await,
-            AddColumns(action) => writer.add_columns(action).await,
+            RestoreVersion(action, caller) => write_as(caller).restore_version(action).await,
+            AddColumns(action, caller) => write_as(caller).add_columns(action).await,
             Compact(action) in table => Ok(Compacted { version: writer.compact(table, action.purge).await? }),
             ListLostRows(action) in table => writer.list_lost_rows(table, action.page_token).await,
-            DiscardLostRows(action) in table => writer.discard_lost_rows(table, action.max_row_count).await,
-            Erase(action) in table => writer.start_erasure(action, table.table_id).await,
+            DiscardLostRows(action, caller) in table => write_as(caller).discard_lost_rows(table, action.max_row_count).await,
+            Erase(action, caller) in table => write_as(caller).start_erasure(action, table.table_id).await,
             DescribeErasure(action) => tables.describe_erasure(&action.table, &action.erasure_id).await,
             ListErasures(action) => Ok(ErasureList { erasures: tables.list_erasures(&action.table).await? }),
             CollectGarbage(_) in table => tables.collect_garbage(table).await,
@@ -153,8 +156,15 @@ impl Coordinator {
                 "ttl_seconds is {seconds}, but a lease below role admin ends after {max_seconds} s"
             )));
         }
-        let selector = create_selector(action.version, action.tag, None)?;
-        let pin = tables.pin_selected_table(table, selector).await?;
+        let pin = match (create_selector(action.version, action.tag, None)?, action.as_of) {
+            (selector, None) => tables.pin_selected_table(table, selector).await?,
+            (SnapshotSelector::Latest, Some(time)) => tables.pin_at_time(table, time).await?,
+            _ => {
+                return Err(Error::invalid_argument(
+                    "at most one of version, tag and as_of is allowed",
+                ));
+            }
+        };
         let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
         tables.grant_lease_to(Some(self.create_lease_requester(caller, false)), &pin, ttl).await
     }

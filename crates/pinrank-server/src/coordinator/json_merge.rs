@@ -15,10 +15,9 @@ use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, Wr
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::{check_row_size, count_json_bits};
 use pinrank_core::{Error, Result, TableSchema, convert_value};
+use pinrank_table::TableWriter;
 use serde_json::{Map, Value};
 use tokio::sync::{Semaphore, SemaphorePermit};
-
-use super::Coordinator;
 
 /// A batch of JSON rows ends once its converted values reach this size.
 const TARGET_BATCH_BYTES: u64 = 1 << 20;
@@ -50,21 +49,19 @@ async fn acquire_permit(
     budget.acquire_many(byte_count as u32).await.map(Some).map_err(Error::internal)
 }
 
-impl Coordinator {
-    /// `permit` is from [`reserve_parsed_rows`]. It is freed with the rows, before the commit.
-    pub(super) async fn merge_json_rows(
-        &self,
-        merge: Merge,
-        id_syntax: IdSyntax,
-        permit: MemoryPermit,
-    ) -> Result<Acknowledgment> {
-        let Merge { table, rows, request_id, base_version, table_id } = merge;
-        let write = WriteRows { table, request_id, base_version, table_id };
-        let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
-        let open_batches =
-            |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
-        self.writer.merge_untyped_rows(write, column_names, open_batches).await
-    }
+/// `permit` is from [`reserve_parsed_rows`]. It is freed with the rows, before the commit.
+pub(super) async fn merge_json_rows(
+    writer: &TableWriter,
+    merge: Merge,
+    id_syntax: IdSyntax,
+    permit: MemoryPermit,
+) -> Result<Acknowledgment> {
+    let Merge { table, rows, request_id, base_version, table_id } = merge;
+    let write = WriteRows { table, request_id, base_version, table_id };
+    let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
+    let open_batches =
+        |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
+    writer.merge_untyped_rows(write, column_names, open_batches).await
 }
 
 struct JsonRows {

@@ -148,7 +148,8 @@ impl Coordinator {
             ready(reservation.set_amount(row_count).map(|()| batch))
         });
         let batches = self.guard_input(caller, batches);
-        let writer = self.writer.with_reference_grant(caller.limits.get_reference_grant());
+        let writer = self.writer.with_token(caller.token_id);
+        let writer = writer.with_reference_grant(caller.limits.get_reference_grant());
         let acknowledgment = match command {
             WriteCommand::Create(definition) => {
                 let creation = self.create_table(&writer, definition, call_id, schema, batches);

@@ -18,6 +18,7 @@ use super::placement::SegmentPlacement;
 use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
 use crate::fingerprint::Fingerprint;
+use crate::history::{ChangedRows, PreparedRecord, WriteRecord};
 use crate::ingest::{InputReader, stage_rows};
 use crate::keys::format_head_key;
 use crate::patch::ValueKey;
@@ -113,16 +114,28 @@ impl TableWriter {
         let puts = [&RequestKey::new(table_id, request_id), call_key]
             .map(|key| key.put_record(&acknowledgment, identity, tables.clock().now_ms()));
         let compares = Vec::from_iter(fence.list_compares().chain([call_key.compare_absent()]));
+        let write = WriteRecord {
+            sequence: 0,
+            operation: snapshot.summary.operation.clone(),
+            token_id: self.get_token_id(),
+            reason: String::new(),
+            rows: ChangedRows::from_creation(snapshot),
+        };
+        let record = PreparedRecord::new(tables, vec![write]).await?;
         let ticket = upload.create_ticket();
-        for ticket in creation.create_ticket().iter().chain([&ticket]) {
+        for ticket in
+            creation.create_ticket().iter().chain(&record.create_ticket()).chain([&ticket])
+        {
             tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
         }
         let transaction = Transaction::new(
             [creation.list_compares(), ticket.list_compares(), compares].concat(),
             [creation.list_operations(), ticket.list_operations(), puts.into()].concat(),
         );
+        let transaction = record.attach_to(transaction, snapshot);
         if tables.catalog().transact_idempotent(transaction).await?.succeeded {
             upload.mark_committed();
+            record.mark_committed();
             tables.publish(creation);
             return Ok(acknowledgment);
         }

@@ -22,7 +22,7 @@ use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
 
 /// Replicas that were written or confirmed this recently need no confirmation.
-pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
+pub(crate) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 /// The limit is longer once a write is admitted, because a confirmation then delays other writes.
 const MAX_ADMITTED_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
 /// Most takedowns have committed by then, and make no catalog read.

@@ -165,6 +165,7 @@ impl TableWriter {
             base_version,
             mutation,
             import_chunk: if let InputKind::Upsert(chunk) = kind { chunk } else { None },
+            token_id: self.get_token_id(),
         })
         .await
     }

@@ -108,7 +108,7 @@ impl TableWriter {
             {
                 let table = previous
                     .remove(&head.table_id)
-                    .unwrap_or_else(|| self.start_table_maintenance(name));
+                    .unwrap_or_else(|| self.start_table_maintenance(name, head.table_id));
                 table.head_version.send_if_modified(|version| {
                     std::mem::replace(version, head.version) != head.version
                 });
@@ -132,7 +132,7 @@ impl TableWriter {
     }
 
     /// The tasks are concurrent, so that a long rewrite does not let small segments accumulate.
-    fn start_table_maintenance(&self, name: String) -> MaintainedTable {
+    fn start_table_maintenance(&self, name: String, table_id: TableId) -> MaintainedTable {
         let (head_version, changes) = watch::channel(0);
         let (stamp, stamps) = watch::channel(TableStamp::default());
         let writer = self.clone();
@@ -142,6 +142,7 @@ impl TableWriter {
                 writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
                 writer.repeat_pack_compaction(&name, changes.clone()),
                 writer.repeat_metadata_compaction(&name, changes.clone()),
+                writer.repeat_history_indexing(&name, table_id, changes.clone()),
                 writer.repeat_checkpoints(&name, changes),
                 writer.repeat_collection(&name, stamps),
             );
@@ -188,6 +189,33 @@ impl TableWriter {
                 changes.mark_changed();
                 sleep(POLL_INTERVAL).await;
             }
+        }
+    }
+
+    /// New records are indexed between the steps of a merge, while search nodes still hold their rows.
+    async fn repeat_history_indexing(
+        &self,
+        name: &str,
+        table_id: TableId,
+        mut changes: watch::Receiver<u64>,
+    ) {
+        let tables = &self.context.tables;
+        while changes.changed().await.is_ok() {
+            let version = *changes.borrow_and_update();
+            let indexing = tables.index_history(table_id, version).await;
+            match log_failure(
+                "history",
+                Some(name),
+                tables
+                    .merge_history(table_id)
+                    .await
+                    .and_then(|has_merged| indexing.and(Ok(has_merged))),
+            ) {
+                Some(false) => continue,
+                Some(true) => {}
+                None => sleep(POLL_INTERVAL).await,
+            }
+            changes.mark_changed();
         }
     }
 

@@ -32,10 +32,11 @@ mod write_lock;
 mod writer;
 
 pub(crate) use change::part::WriteFiles;
+pub(crate) use execution::MAX_CONFIRMATION_AGE;
 pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;
 pub(crate) use idempotency::request_log::mark_outcome_unknown;
 pub use preload::{PatchedTable, Preloader, Readiness};
-pub(crate) use request::Mutation;
+pub(crate) use request::{COMPACTION_OPERATION, Mutation};
 pub use rewrite::row_source::{LocalRowSource, RowAddress, RowSource};
 pub(crate) use rewrite::slice_reader::SliceReader;
 pub use writer::{TableWriter, WriterContext};

@@ -22,12 +22,15 @@ use super::draft::Draft;
 use super::idempotency::replaced_schemas::keep_replaced_schema;
 use super::idempotency::request_log::RequestRecord;
 use super::{Mutation, TableWriter, metrics};
+use crate::history::{PreparedRecord, WriteRecord};
 use crate::keys::format_head_key;
 use crate::selector::create_dropped_error;
 use crate::{PreparedAppend, compare_head};
 
-/// The part of a transaction that is reserved for the log entry, one more write and the checkpoint.
-const RESERVED_OPERATION_COUNT: usize = 24 + Catalog::CHECKPOINT_OPERATION_COUNT;
+/// The part of a transaction that is reserved for the log entry, the history's record, one more
+/// write and the checkpoint.
+const RESERVED_OPERATION_COUNT: usize =
+    24 + PreparedRecord::OPERATION_COUNT + Catalog::CHECKPOINT_OPERATION_COUNT;
 /// A group whose acknowledgments list this many IDs is full. One more write can list 100,000.
 const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
 const MAX_CONTENTION_BACKOFF_MS: u64 = 50;
@@ -104,6 +107,8 @@ struct Group {
     draft: Draft,
     members: Vec<(Submission, Proposal)>,
     stale: Vec<Submission>,
+    /// The records of the members that change something.
+    writes: Vec<WriteRecord>,
     /// The members' own comparisons and operations.
     transaction: Transaction,
 }
@@ -134,6 +139,10 @@ impl Group {
         let mut proposal = change.create_proposal(&snapshot, self.draft.base().id.version + 1);
         if let Err(error) = self.draft.apply_entry(&proposal.entry) {
             return submission.send_outcome(Err(error));
+        }
+        if !proposal.entry.is_empty() {
+            let sequence = self.members.len() as u32;
+            self.writes.push(change.create_record(sequence, &snapshot, self.draft.current()));
         }
         for (segment_id, ids) in proposal.segment_ids.drain(..) {
             writer.recent_segments.insert_segment(segment_id, ids);
@@ -193,6 +202,7 @@ impl TableQueue {
             draft,
             members: Vec::new(),
             stale: Vec::new(),
+            writes: Vec::new(),
             transaction: Transaction::default(),
         };
         while let Some(submission) = self.take_submission() {
@@ -237,7 +247,10 @@ impl TableQueue {
         let result =
             tables.catalog().commit_with_checkpoint(std::mem::take(&mut group.transaction)).await?;
         if result.succeeded {
-            append.map(|append| tables.publish(append));
+            if let Some((append, record)) = append {
+                record.mark_committed();
+                tables.publish(append);
+            }
             metrics::GROUP_WRITES.observe(group.members.len() as f64);
             let acknowledge = |(_, proposal): &(_, Proposal)| {
                 Ok(Outcome::Committed(proposal.acknowledgment.clone()))
@@ -260,9 +273,12 @@ impl TableQueue {
         Ok((1..=group.members.len()).map(get_outcome).collect())
     }
 
-    /// Adds the log entry, the request records and the reads that explain a failure.
-    async fn complete_transaction(&self, group: &mut Group) -> Result<Option<PreparedAppend>> {
-        let Group { draft, members, transaction, .. } = group;
+    /// Adds the log entry, the history's record, the request records and the reads that explain a failure.
+    async fn complete_transaction(
+        &self,
+        group: &mut Group,
+    ) -> Result<Option<(PreparedAppend, PreparedRecord)>> {
+        let Group { draft, members, writes, transaction, .. } = group;
         let (tables, base) = (&self.writer.context.tables, draft.base());
         let entry = draft.create_entry(members.len() as u32);
 
@@ -286,8 +302,12 @@ impl TableQueue {
                     let now_ms = tables.clock().now_ms();
                     transaction.success.extend(keep_replaced_schema(base, schema, now_ms));
                 }
-                let append = tables.prepare_append(&self.table_name, base, entry).await?;
-                if append.create_ticket().is_some() {
+                let (append, record) = tokio::try_join!(
+                    tables.prepare_append(&self.table_name, base, entry),
+                    PreparedRecord::new(tables, std::mem::take(writes))
+                )?;
+                *transaction = record.attach_to(std::mem::take(transaction), append.snapshot());
+                if append.create_ticket().or(record.create_ticket()).is_some() {
                     let write_count = members.len();
                     tracing::info!(
                         table = self.table_name,
@@ -297,7 +317,7 @@ impl TableQueue {
                 }
                 transaction.compares.extend(append.list_compares());
                 transaction.success.extend(append.list_operations());
-                (Some(append), base.id.version + 1, 0)
+                (Some((append, record)), base.id.version + 1, 0)
             }
             // Writes that change nothing are ordered after the writes that created the head.
             None => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pinrank_core::api::{ColumnDefinition, ImportChunk};
-use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, Result, TableId, TableSchema, TokenId};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -18,6 +18,9 @@ use crate::lost_rows::RowDiscard;
 
 /// A write of at most this many IDs takes about a millisecond of CPU time.
 pub(super) const MAX_SMALL_WRITE_IDS: usize = 1024;
+
+/// The name of every write that changes no row and that no client sees.
+pub(crate) const COMPACTION_OPERATION: &str = "compact";
 
 /// One write. Executing it any number of times, on any nodes, applies it at most once.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +36,9 @@ pub(super) struct WriteRequest {
     /// The commit records it. A node of release 0.2.0 refuses the field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import_chunk: Option<ImportChunk>,
+    /// The history records it. A node of release 0.2.0 refuses the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
 }
 
 impl WriteRequest {
@@ -162,7 +168,7 @@ impl Mutation {
             | Self::CompactPatches { .. }
             | Self::CompactBlocklist
             | Self::ReplaceValueKey
-            | Self::Purge(_) => "compact",
+            | Self::Purge(_) => COMPACTION_OPERATION,
             Self::DiscardLostRows(_) => "discard_lost_rows",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",

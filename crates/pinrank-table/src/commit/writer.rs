@@ -8,7 +8,7 @@ use pinrank_catalog::{FormatLevel, Membership};
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, TableId, TokenId};
 use pinrank_rpc::{ReferenceGrant, RpcClient, Secret};
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
@@ -61,6 +61,7 @@ pub struct WriterContext {
 pub struct TableWriter {
     state: Arc<WriterState>,
     pub(super) reference_grant: ReferenceGrant,
+    token_id: Option<TokenId>,
 }
 
 /// What the clones of a [`TableWriter`] share.
@@ -93,6 +94,7 @@ impl Deref for TableWriter {
 impl TableWriter {
     /// Creates a writer, without I/O. Its rows may reference no object.
     pub fn new(context: WriterContext) -> Self {
+        context.tables.set_row_source(context.row_source.clone());
         let state = Arc::new(WriterState {
             fingerprint_keys: FingerprintKeys::default(),
             previous_release: PreviousRelease::new(context.secret.clone()),
@@ -107,12 +109,23 @@ impl TableWriter {
             large_value_permits: Semaphore::new(MAX_LARGE_REWRITES).into(),
             next_rewriter_index: rand::random_range(0..1 << 30).into(),
         });
-        Self { state, reference_grant: ReferenceGrant::default() }
+        Self { state, reference_grant: ReferenceGrant::default(), token_id: None }
     }
 
     /// Returns a clone whose rows may reference the objects of `reference_grant`.
     pub fn with_reference_grant(&self, reference_grant: ReferenceGrant) -> Self {
-        Self { state: self.state.clone(), reference_grant }
+        Self { reference_grant, ..self.clone() }
+    }
+
+    /// Returns a clone whose writes the history attributes to `token_id`.
+    pub fn with_token(&self, token_id: TokenId) -> Self {
+        Self { token_id: Some(token_id), ..self.clone() }
+    }
+
+    /// Returns the token to record, once the cluster has a history.
+    pub(super) fn get_token_id(&self) -> Option<TokenId> {
+        let level = self.context.tables.catalog().get_format_level();
+        self.token_id.filter(|_| level >= FormatLevel::RELEASE_0_3)
     }
 
     /// Sets columns of the selected rows to constants.
@@ -220,6 +233,7 @@ impl TableWriter {
             base_version,
             mutation,
             import_chunk: None,
+            token_id: self.get_token_id(),
         };
         let catalog = self.context.tables.catalog();
         // A node of release 0.2.0 stores no evidence of a write that was forwarded to it.
@@ -255,6 +269,7 @@ impl TableWriter {
             base_version: write.base_version,
             mutation: Arc::new(Mutation::Delete { selection }),
             import_chunk: None,
+            token_id: None,
         });
         let acknowledgment = Change::new(self, &request, snapshot)
             .await?

@@ -84,6 +84,7 @@ impl LiveFileCache {
             let first_index = all_files.file_lists.len();
             let listing = table.list_files(&tables.open_log(table_id), includes_packs).await?;
             all_files.file_lists.extend(listing.file_lists);
+            all_files.file_lists.push(tables.list_history_files(table_id).await?.into());
             let lists = &all_files.file_lists[first_index..];
             table.last_listing =
                 listing.unreadable_files.is_empty().then(|| (stamp, lists.to_vec()));

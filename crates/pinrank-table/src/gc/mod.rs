@@ -207,7 +207,7 @@ impl Tables {
         if !view.state.is_dropped() {
             return Err(Error::internal(format!("table {table_id} is not dropped")));
         }
-        log.delete_keys().await?;
+        log.delete_keys(&self.list_history_files(table_id).await?).await?;
         self.storage().apply_tombstones().await?;
         // The label is absent unless this node collected the table before its drop.
         let _ = metrics::OLDEST_LEASE_AGE.remove_label_values(&[&view.state.name]);
@@ -224,6 +224,8 @@ impl Tables {
             if floor == state.floor {
                 return Ok(floor);
             }
+            // The record of a version may name rows of the previous one by position.
+            self.index_history(log.table_id(), floor).await?;
             let transaction = log.create_state_update(&TableState { floor, ..state }, revision);
             if self.catalog().transact_idempotent(transaction).await?.succeeded {
                 return Ok(floor);

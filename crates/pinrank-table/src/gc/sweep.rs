@@ -103,12 +103,13 @@ impl TableLog {
         }
     }
 
-    /// Deletes the remaining keys of a dropped table that has no garbage left.
-    pub(super) async fn delete_keys(&self) -> Result<()> {
-        let operations = [
+    /// Deletes the remaining keys of a dropped table that has no garbage left, and its `history_files`.
+    pub(super) async fn delete_keys(&self, history_files: &[FileRef]) -> Result<()> {
+        let mut operations = self.storage.create_tombstones(history_files);
+        operations.extend([
             Operation::delete_prefix(self.keys.table_prefix()),
             Operation::delete(self.keys.registry_key()),
-        ];
+        ]);
         self.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
     }
 

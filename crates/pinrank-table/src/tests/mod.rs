@@ -3,7 +3,7 @@
 mod checkpoints;
 mod dropped_blocklist;
 mod expiry;
-mod fixture;
+pub(crate) mod fixture;
 mod gc;
 mod leases;
 mod log;

@@ -7,6 +7,7 @@ mod erasures;
 mod feeds;
 mod forwarding;
 mod harness;
+mod history;
 mod idle_tables;
 mod import_progress;
 mod import_records;

@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, Node, TABLE, create_rows};
+use crate::history::{check_feed, check_history};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 const NODE_COUNT: u64 = 3;
@@ -269,7 +270,8 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
         "too many writes failed"
     );
     let writes = Vec::from_iter(history.iter().map(|(_, write)| write.clone()));
-    let versions = replay_history([history, delayed_history].concat());
+    let acknowledged = [history, delayed_history].concat();
+    let versions = replay_history(acknowledged.clone());
     for (base_version, write) in conflicts.take() {
         let base_rows = write.select_rows(get_rows_at(&versions, base_version));
         let has_changed =
@@ -284,6 +286,8 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
     cluster.collect_old_versions().await;
     cluster.list_live_files().await;
     assert_eq!(&cluster.read_head_rows().await, get_rows_at(&versions, u64::MAX));
+    check_history(&cluster, &acknowledged).await;
+    check_feed(&cluster, &versions).await;
 
     // Whatever the writes have done to the files, an erasure finds every blob of its IDs.
     let (eraser, _router) = match coordinator {

@@ -4,6 +4,7 @@ mod connection;
 mod display;
 mod erase;
 mod export;
+mod history;
 mod import;
 mod input;
 mod lost_rows;
@@ -47,6 +48,8 @@ pub enum ClientCommand {
     LiftTakedown(Invocation<takedown::LiftTakedownCommand>),
     /// List barred IDs with their reasons.
     ListTakedowns(Invocation<takedown::ListTakedownsCommand>),
+    /// List the writes of a table or of some IDs, with their times, tokens and reasons.
+    History(Invocation<history::HistoryCommand>),
     /// Take rows down and remove their bytes from every disk and cache.
     Erase(Invocation<erase::EraseCommand>),
     /// List erasures and wait for them.
@@ -107,6 +110,7 @@ impl ClientCommand {
             Self::TakeDown(call) => call.command.run(&call.options).await,
             Self::LiftTakedown(call) => call.command.run(&call.options).await,
             Self::ListTakedowns(call) => call.command.run(&call.options).await,
+            Self::History(call) => call.command.run(&call.options).await,
             Self::Erase(call) => call.command.run(&call.options).await,
             Self::Erasure(call) => call.command.subcommand.run(&call.options).await,
             Self::Table(call) => call.command.subcommand.run(&call.options).await,

@@ -1,11 +1,12 @@
 //! `pinrank lease` and `tag`.
 
 use anyhow::Result;
+use chrono::{DateTime, Utc};
 use clap::Subcommand;
 use pinrank_core::LeaseId;
 use pinrank_core::api::{
     CreateTag, DeleteTag, DescribeLease, ListLeases, ListTags, PinSnapshot, ReleaseLease,
-    RenewLease,
+    RenewLease, parse_time,
 };
 
 use super::connection::CommonOptions;
@@ -21,6 +22,9 @@ pub enum LeaseCommand {
         /// Lease the version that this tag names
         #[arg(long, conflicts_with = "version")]
         tag: Option<String>,
+        /// Lease the version that was the newest at this time, such as 2027-01-10T08:00:00Z
+        #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with_all = ["version", "tag"])]
+        as_of: Option<DateTime<Utc>>,
         /// How long the lease lasts without renewal [default: 60]
         #[arg(long, value_name = "N")]
         ttl_seconds: Option<u64>,
@@ -54,8 +58,8 @@ pub enum TagCommand {
 impl LeaseCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         match self {
-            Self::Create { table, version, tag, ttl_seconds } => {
-                options.run_action(PinSnapshot { table, version, tag, ttl_seconds }).await
+            Self::Create { table, version, tag, as_of, ttl_seconds } => {
+                options.run_action(PinSnapshot { table, version, tag, as_of, ttl_seconds }).await
             }
             Self::List { table } => options.run_action(ListLeases { table }).await,
             Self::Describe { lease } => options.run_action(DescribeLease { lease }).await,

@@ -54,7 +54,7 @@ async fn check_lease_survival(
     let photos = load_photos(&client).await?;
     let recorder = start_recorder(&client).await?;
     let table = photos.name().to_owned();
-    let pin = PinSnapshot { table, version: None, tag: None, ttl_seconds: Some(5) };
+    let pin = PinSnapshot { table, version: None, tag: None, as_of: None, ttl_seconds: Some(5) };
     let snapshot = client.open_snapshot(client.call_action(&pin).await?.lease).await?;
 
     stall_leader(&deployment, deployment.find_leader().await?).await?;

@@ -172,7 +172,7 @@ async fn a_rollback_of_only_the_release_of_a_lease_is_detected() -> Result<()> {
 
 async fn pin_table(client: &Client, table: &Table) -> Result<PinnedSnapshot> {
     let table = table.name().to_owned();
-    let pin = PinSnapshot { table, version: None, tag: None, ttl_seconds: None };
+    let pin = PinSnapshot { table, version: None, tag: None, as_of: None, ttl_seconds: None };
     Ok(client.call_action(&pin).await?)
 }
 

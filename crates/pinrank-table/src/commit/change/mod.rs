@@ -2,6 +2,7 @@
 
 pub(super) mod barred;
 pub(super) mod base_version;
+mod changed_rows;
 pub(super) mod copies;
 pub(super) mod equal_values;
 pub(super) mod id_lookup;

@@ -191,6 +191,11 @@ impl Part {
         Ok(parts)
     }
 
+    /// Returns the segment that an upsert adds, and its IDs.
+    pub fn get_staged(&self) -> Option<&(SegmentRef, Arc<SegmentIds>)> {
+        self.staged.as_ref()
+    }
+
     /// Returns whether [`Self::propose`] needs a key.
     pub fn has_inline_values(&self) -> bool {
         matches!(self.effect, Effect::Patch { values: PatchValues::Inline(_), .. })

@@ -65,7 +65,7 @@ impl ExportCommand {
             StreamOptions { buffer_bytes: STREAM_BUFFER_BYTES, ..StreamOptions::default() };
         let client = options.connect().await?.with_stream_options(stream_options);
         let selector =
-            PinOptions { version: self.version, tag: self.tag.clone(), ttl_seconds: None };
+            PinOptions { version: self.version, tag: self.tag.clone(), ..PinOptions::default() };
         let snapshot = Table::new(client.clone(), &self.table).pin_with(selector).await?;
         let stop_signal = listen_for_stop_signal()?;
         let outcome = tokio::select! {

@@ -1,0 +1,87 @@
+//! The results of `list_history` and `list_changes`.
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+use super::encoding::{deserialize_ids, serialize_ids};
+use crate::{TableId, TokenId};
+
+/// The most `ids` of one `list_history`.
+pub const MAX_HISTORY_IDS: usize = 10_000;
+
+/// What a write did to one ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeType {
+    /// It added a row.
+    Insert,
+    /// It replaced the row, or set some of its columns.
+    Update,
+    /// It removed the row.
+    Delete,
+    /// It barred the ID, and removed the row if there was one.
+    TakeDown,
+    /// It lifted the bar.
+    LiftTakedown,
+}
+
+/// One committed write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteInfo {
+    /// The version that it created.
+    pub version: u64,
+    /// Its order among the writes that share `version`.
+    pub sequence: u32,
+    /// The committer's wall-clock time.
+    pub time: DateTime<Utc>,
+    /// The ID of the token that sent it.
+    pub token: Option<TokenId>,
+    /// The kind of write, such as `upsert` or `take_down`.
+    pub operation: String,
+    /// The reason of a takedown or an erasure. Other writes have an empty one.
+    pub reason: String,
+    /// The IDs that it changed, ascending.
+    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
+    pub ids: Vec<i64>,
+}
+
+/// The result of `list_history`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPage {
+    /// The table's ID.
+    pub table_id: TableId,
+    /// Every write from this version on is recorded. It is 1 unless an earlier release wrote the table.
+    pub first_version: u64,
+    /// In commit order. A write with many IDs can span several pages.
+    pub writes: Vec<WriteInfo>,
+    /// Requests the next page. The last page has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_page_token: Option<String>,
+}
+
+/// IDs that one write changed in the same way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeGroup {
+    /// The version that the write created.
+    pub version: u64,
+    /// Never [`ChangeType::LiftTakedown`], which changes no row.
+    pub change_type: ChangeType,
+    /// Ascending.
+    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
+    pub ids: Vec<i64>,
+}
+
+/// The result of `list_changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangePage {
+    /// The table's ID.
+    pub table_id: TableId,
+    /// The version with which the feed ends.
+    pub to_version: u64,
+    /// In commit order.
+    pub changes: Vec<ChangeGroup>,
+    /// Continues the feed after `changes`, at any later time.
+    pub cursor: String,
+    /// Whether more changes up to `to_version` may follow.
+    pub has_more: bool,
+}

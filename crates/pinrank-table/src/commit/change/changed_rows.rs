@@ -1,0 +1,90 @@
+//! Names the rows that a write changes, for the history. It needs no I/O.
+
+use pinrank_core::api::ChangeType;
+use roaring::RoaringBitmap;
+
+use super::Change;
+use super::id_lookup::SegmentIds;
+use super::matches::RowMatches;
+use crate::commit::Mutation;
+use crate::history::{ChangedRows, WriteRecord};
+use crate::{SegmentRef, Snapshot};
+
+/// More rows are named by position, which keeps the record of a full group in the catalog.
+const MAX_NAMED_ID_COUNT: usize = 128;
+
+impl Change {
+    /// Returns the record of the last proposal, which has turned `before` into `after`.
+    pub fn create_record(&self, sequence: u32, before: &Snapshot, after: &Snapshot) -> WriteRecord {
+        let mutation = &*self.request.mutation;
+        let (mut operation, mut reason) = (mutation.get_name(), String::new());
+        let mut rows = ChangedRows::default();
+        match mutation {
+            Mutation::Upsert(_) => {
+                let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
+                for part in &self.parts {
+                    let (segment, ids) = part.get_staged().expect("an upsert stages segments");
+                    add_staged_rows(&mut rows, segment, ids, &part.matches, &barred_ids);
+                }
+            }
+            Mutation::Merge(_) | Mutation::Update { .. } | Mutation::Delete { .. } => {
+                let change_type = match mutation {
+                    Mutation::Delete { .. } => ChangeType::Delete,
+                    _ => ChangeType::Update,
+                };
+                for part in &self.parts {
+                    add_matches(&mut rows, change_type, &part.matches);
+                }
+            }
+            Mutation::TakeDown { ids, reason: text, is_erasure } => {
+                rows.add_ids(ChangeType::TakeDown, ids.iter().copied());
+                reason.clone_from(text);
+                operation = if *is_erasure { "erase" } else { operation };
+            }
+            Mutation::LiftTakedown { .. } => {
+                rows.add_ids(ChangeType::LiftTakedown, self.barred.ids.iter().copied())
+            }
+            Mutation::Restore { .. } => rows = ChangedRows::from_difference(before, after),
+            _ => {}
+        }
+        let (operation, token_id) = (operation.to_owned(), self.request.token_id);
+        WriteRecord { sequence, operation, token_id, reason, rows }
+    }
+}
+
+fn add_matches(rows: &mut ChangedRows, change_type: ChangeType, matches: &RowMatches) {
+    if !matches.has_filter() && matches.get_ids().len() <= MAX_NAMED_ID_COUNT {
+        let ids = matches.get_ids().iter().zip(matches.list_id_presence());
+        return rows.add_ids(change_type, ids.filter_map(|(&id, has_row)| has_row.then_some(id)));
+    }
+    for segment in matches.iter() {
+        rows.add_positions(change_type, segment.get_segment_id(), segment.list_positions());
+    }
+}
+
+/// `replaced` has the rows with `ids` before the upsert. `barred_ids` are ascending.
+fn add_staged_rows(
+    rows: &mut ChangedRows,
+    segment: &SegmentRef,
+    ids: &SegmentIds,
+    replaced: &RowMatches,
+    barred_ids: &[i64],
+) {
+    let (mut inserted, mut updated) = (RoaringBitmap::new(), RoaringBitmap::new());
+    if replaced.count_rows() > 0 {
+        let positions = ids.positions.iter().zip(replaced.list_id_presence());
+        updated.extend(positions.filter_map(|(position, has_row)| has_row.then_some(position)));
+    }
+    inserted.insert_range(0..segment.row_count);
+    inserted -= &updated;
+    inserted -= RoaringBitmap::from_iter(ids.find_ids(barred_ids).map(|(position, _)| position));
+    for (change_type, positions) in [(ChangeType::Insert, inserted), (ChangeType::Update, updated)]
+    {
+        if ids.ids.len() > MAX_NAMED_ID_COUNT {
+            rows.add_positions(change_type, segment.file.id, positions);
+            continue;
+        }
+        let selected = ids.ids.iter().zip(&ids.positions).filter(|row| positions.contains(*row.1));
+        rows.add_ids(change_type, selected.map(|(&id, _)| id));
+    }
+}

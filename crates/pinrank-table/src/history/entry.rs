@@ -1,0 +1,194 @@
+//! The entries of a history, their order, and their encoding in blocks.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+
+use pinrank_catalog::{decode_record, encode_record};
+use pinrank_core::api::ChangeType;
+use pinrank_core::{CommitId, Error, Result, TokenId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// A block stores the index in this list.
+const CHANGE_TYPES: [ChangeType; 5] = {
+    use ChangeType::*;
+    [Insert, Update, Delete, TakeDown, LiftTakedown]
+};
+pub(super) const MIN_CHANGE_TYPE: ChangeType = CHANGE_TYPES[0];
+const MAX_CHANGE_TYPE: ChangeType = CHANGE_TYPES[CHANGE_TYPES.len() - 1];
+
+/// The version and the sequence of a write.
+pub(super) type WritePosition = (u64, u32);
+
+/// The key of an entry. It is unique within a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Key {
+    /// The Unix time in milliseconds and the version of a commit, newest first.
+    Time(Reverse<(i64, u64)>),
+    Write(WritePosition),
+    /// The rows of each write.
+    Change(WritePosition, i64, ChangeType),
+    /// The writes of each row.
+    Row(i64, WritePosition, ChangeType),
+}
+
+impl Key {
+    pub const ALL: RangeInclusive<Self> = Self::Time(Reverse((i64::MAX, u64::MAX)))
+        ..=Self::Row(i64::MAX, (u64::MAX, u32::MAX), MAX_CHANGE_TYPE);
+
+    /// Covers the commits up to `unix_time_ms`.
+    pub fn select_times(unix_time_ms: i64) -> RangeInclusive<Self> {
+        Self::Time(Reverse((unix_time_ms, u64::MAX)))..=Self::Time(Reverse((i64::MIN, 0)))
+    }
+
+    /// Covers the rows from `first_id` of write `first`, through those of write `last`.
+    pub fn select_changes(
+        first: WritePosition,
+        first_id: i64,
+        last: WritePosition,
+    ) -> RangeInclusive<Self> {
+        Self::Change(first, first_id, MIN_CHANGE_TYPE)
+            ..=Self::Change(last, i64::MAX, MAX_CHANGE_TYPE)
+    }
+
+    /// Covers the writes of row `id` from `first` through `last`.
+    pub fn select_row(id: i64, first: WritePosition, last: WritePosition) -> RangeInclusive<Self> {
+        Self::Row(id, first, MIN_CHANGE_TYPE)..=Self::Row(id, last, MAX_CHANGE_TYPE)
+    }
+}
+
+/// The value of a [`Key::Write`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct WriteDetails {
+    pub commit_id: CommitId,
+    pub unix_time_ms: i64,
+    pub token_id: Option<TokenId>,
+    pub operation: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Entry {
+    pub key: Key,
+    /// Set exactly for a [`Key::Write`].
+    pub details: Option<Box<WriteDetails>>,
+}
+
+impl From<Key> for Entry {
+    fn from(key: Key) -> Self {
+        Self { key, details: None }
+    }
+}
+
+/// Consecutive entries, with one field for each kind of key.
+#[derive(Default, Serialize, Deserialize)]
+struct Block {
+    times: Vec<(i64, u64)>,
+    writes: Vec<(WritePosition, Box<WriteDetails>)>,
+    changes: RowColumns,
+    rows: RowColumns,
+}
+
+/// A delta is the wrapping difference from the previous element, or from 0.
+#[derive(Default, Serialize, Deserialize)]
+struct RowColumns {
+    id_deltas: Vec<i64>,
+    version_deltas: Vec<i64>,
+    sequences: Vec<u32>,
+    change_types: Vec<u8>,
+    #[serde(skip)]
+    previous: (i64, u64),
+}
+
+impl RowColumns {
+    fn push(&mut self, id: i64, (version, sequence): WritePosition, change_type: ChangeType) {
+        let (previous_id, previous_version) = std::mem::replace(&mut self.previous, (id, version));
+        self.id_deltas.push(id.wrapping_sub(previous_id));
+        self.version_deltas.push(version.wrapping_sub(previous_version) as i64);
+        self.sequences.push(sequence);
+        self.change_types.push(change_type as u8);
+    }
+
+    fn append_to(
+        self,
+        entries: &mut Vec<Entry>,
+        create_key: impl Fn(i64, WritePosition, ChangeType) -> Key,
+    ) -> Result<()> {
+        let (mut id, mut version) = (0_i64, 0_u64);
+        let deltas = self.id_deltas.into_iter().zip(self.version_deltas);
+        for (deltas, (sequence, code)) in
+            deltas.zip(self.sequences.into_iter().zip(self.change_types))
+        {
+            let change_type = CHANGE_TYPES.get(usize::from(code)).ok_or_else(|| {
+                Error::data_corrupted(format!("a history has the unknown change type {code}"))
+            })?;
+            (id, version) = (id.wrapping_add(deltas.0), version.wrapping_add(deltas.1 as u64));
+            entries.push(create_key(id, (version, sequence), *change_type).into());
+        }
+        Ok(())
+    }
+}
+
+/// Encodes ascending `entries`.
+pub(super) fn encode_block(entries: &[Entry]) -> Result<Vec<u8>> {
+    let mut block = Block::default();
+    for entry in entries {
+        match entry.key {
+            Key::Time(Reverse(time)) => block.times.push(time),
+            Key::Write(write) => {
+                block.writes.push((write, entry.details.clone().expect("a write has details")))
+            }
+            Key::Change(write, id, change_type) => block.changes.push(id, write, change_type),
+            Key::Row(id, write, change_type) => block.rows.push(id, write, change_type),
+        }
+    }
+    compress_record(&block)
+}
+
+pub(super) fn decode_block(bytes: &[u8]) -> Result<Vec<Entry>> {
+    let Block { times, writes, changes, rows } = decompress_record(bytes)?;
+    let mut entries = Vec::from_iter(times.into_iter().map(|time| Key::Time(Reverse(time)).into()));
+    for (write, details) in writes {
+        entries.push(Entry { key: Key::Write(write), details: Some(details) });
+    }
+    changes
+        .append_to(&mut entries, |id, write, change_type| Key::Change(write, id, change_type))?;
+    rows.append_to(&mut entries, Key::Row)?;
+    Ok(entries)
+}
+
+pub(super) fn compress_record(record: &impl Serialize) -> Result<Vec<u8>> {
+    zstd::bulk::compress(&encode_record(record), COMPRESSION_LEVEL).map_err(Error::internal)
+}
+
+pub(super) fn decompress_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decode_record(&zstd::decode_all(bytes).map_err(Error::data_corrupted)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_keeps_extreme_keys_and_every_change_type() {
+        let details = WriteDetails {
+            commit_id: CommitId::generate(),
+            unix_time_ms: -1,
+            token_id: Some(TokenId::generate()),
+            operation: "take_down".into(),
+            reason: "court order".into(),
+        };
+        let mut entries = vec![Entry { key: Key::Write((7, 1)), details: Some(details.into()) }];
+        entries.push((*Key::ALL.start()).into());
+        for (id, version) in [(i64::MIN, u64::MAX), (i64::MAX, 1), (0, 2)] {
+            for change_type in CHANGE_TYPES {
+                entries.push(Key::Change((version, 3), id, change_type).into());
+                entries.push(Key::Row(id, (version, u32::MAX), change_type).into());
+            }
+        }
+        entries.sort_by_key(|entry| entry.key);
+        assert!(entries.iter().all(|entry| Key::ALL.contains(&entry.key)));
+        assert_eq!(decode_block(&encode_block(&entries).unwrap()).unwrap(), entries);
+    }
+}

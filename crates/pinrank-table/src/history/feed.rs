@@ -1,0 +1,168 @@
+//! The IDs of the change feed.
+
+use std::fmt;
+use std::str::FromStr;
+
+use futures::FutureExt;
+use pinrank_core::api::{ChangeGroup, ChangePage, ChangeType, ListChanges};
+use pinrank_core::{CommitId, Error, Result, TableId};
+
+use super::entry::Key;
+use super::query::{History, RowPosition};
+use crate::{TableSelector, Tables};
+
+/// With one group for each, they stay below the 4 MiB that gRPC clients accept by default.
+const MAX_PAGE_ROW_COUNT: usize = if cfg!(test) { 500 } else { 32_768 };
+/// Stands for version 0, and for the last version that an earlier release wrote.
+const UNKNOWN_COMMIT_ID: CommitId = CommitId([0; 16]);
+
+/// The last row that a consumer has, and the commit of its version.
+#[derive(Clone, Copy)]
+struct FeedCursor {
+    table_id: TableId,
+    commit_id: CommitId,
+    position: RowPosition,
+}
+
+impl fmt::Display for FeedCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { table_id, commit_id, position: ((version, sequence), id) } = self;
+        write!(formatter, "{table_id}/{commit_id}/{version}/{sequence}/{id}")
+    }
+}
+
+impl FromStr for FeedCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_fields = || {
+            let [table_id, commit_id, version, sequence, id] = Vec::from_iter(text.split('/'))[..]
+            else {
+                return None;
+            };
+            let position = ((version.parse().ok()?, sequence.parse().ok()?), id.parse().ok()?);
+            Some(Self {
+                table_id: table_id.parse().ok()?,
+                commit_id: commit_id.parse().ok()?,
+                position,
+            })
+        };
+        parse_fields().ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "cursor '{text:.128}' is not the cursor of a change feed"
+            ))
+        })
+    }
+}
+
+fn get_version_end(version: u64) -> RowPosition {
+    ((version, u32::MAX), i64::MAX)
+}
+
+fn get_successor(((version, sequence), id): RowPosition) -> RowPosition {
+    match (sequence.checked_add(1), id.checked_add(1)) {
+        (_, Some(id)) => ((version, sequence), id),
+        (Some(sequence), None) => ((version, sequence), i64::MIN),
+        (None, None) => ((version + 1, 0), i64::MIN),
+    }
+}
+
+impl Tables {
+    /// Returns one page of the changes of `table` that `action` selects.
+    pub async fn list_changes(
+        &self,
+        mut table: TableSelector<'_>,
+        action: ListChanges,
+    ) -> Result<ChangePage> {
+        let cursor = action.cursor.as_deref().map(FeedCursor::from_str).transpose()?;
+        let position = match (action.from_version, cursor) {
+            (Some(version), None) => get_version_end(version),
+            (None, Some(cursor)) => {
+                table.check_id(cursor.table_id)?;
+                table.table_id = Some(cursor.table_id);
+                cursor.position
+            }
+            _ => {
+                return Err(Error::invalid_argument(
+                    "exactly one of from_version and cursor is required",
+                ));
+            }
+        };
+        let (commit_id, to_version) = (cursor.map(|cursor| cursor.commit_id), action.to_version);
+        self.query_history(table, |history| {
+            history.read_feed(position, commit_id, to_version).boxed()
+        })
+        .await
+    }
+}
+
+impl History {
+    /// Returns the page that follows `position`, whose version must be `commit_id`.
+    async fn read_feed(
+        &self,
+        mut position: RowPosition,
+        commit_id: Option<CommitId>,
+        to_version: Option<u64>,
+    ) -> Result<ChangePage> {
+        let (table_id, head_version) = (self.head.table_id, self.head.version);
+        let (version, to_version) = (position.0.0, to_version.unwrap_or(head_version));
+        if let Some(commit_id) = commit_id
+            && (version > head_version || self.read_commit_id(version).await? != commit_id)
+        {
+            return Err(Error::not_found(format!(
+                "the cursor names commit {commit_id} of version {version}, which table {table_id} \
+                 does not have: its catalog was rolled back; copy the table again"
+            )));
+        }
+        if version.max(to_version) > head_version {
+            return Err(Error::not_found(format!(
+                "version {} of table {table_id} does not exist; the latest is {head_version}",
+                version.max(to_version)
+            )));
+        }
+        if to_version < version {
+            return Err(Error::invalid_argument(format!(
+                "to_version is {to_version}, but the feed starts after version {version}"
+            )));
+        }
+        let start = get_successor(position);
+        if start.0.0 < self.first_version {
+            return Err(Error::snapshot_expired(format!(
+                "an earlier release recorded no changes of table {table_id}; from_version must be \
+                 at least {}",
+                self.first_version - 1
+            )));
+        }
+        let mut rows =
+            self.read_changes(start, (to_version, u32::MAX), MAX_PAGE_ROW_COUNT + 1).await?;
+        let has_more = rows.len() > MAX_PAGE_ROW_COUNT;
+        rows.truncate(MAX_PAGE_ROW_COUNT);
+        position =
+            rows.last().filter(|_| has_more).map_or(get_version_end(to_version), |row| row.0);
+        let cursor =
+            FeedCursor { table_id, commit_id: self.read_commit_id(position.0.0).await?, position };
+
+        // A lifting changes no row. The IDs of one write are distinct, so their order is free.
+        rows.retain(|&(_, change_type)| change_type != ChangeType::LiftTakedown);
+        rows.sort_by_key(|&((write, _), change_type)| (write, change_type));
+        let groups = rows.chunk_by(|left, right| (left.0.0, left.1) == (right.0.0, right.1));
+        let changes = groups.map(|rows| {
+            let (((version, _), _), change_type) = rows[0];
+            ChangeGroup { version, change_type, ids: rows.iter().map(|((_, id), _)| *id).collect() }
+        });
+        Ok(ChangePage {
+            table_id,
+            to_version,
+            changes: changes.collect(),
+            cursor: cursor.to_string(),
+            has_more,
+        })
+    }
+
+    async fn read_commit_id(&self, version: u64) -> Result<CommitId> {
+        let range = Key::Write((version, 0))..=Key::Write((version, u32::MAX));
+        let entries = self.view.read_entries([range], version, 1).await?;
+        let details = entries.into_iter().find_map(|entry| entry.details);
+        Ok(details.map_or(UNKNOWN_COMMIT_ID, |details| details.commit_id))
+    }
+}

@@ -1,0 +1,214 @@
+//! Replaces the records of commits by runs. Each step compares the progress, so any number of nodes
+//! may index one table.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use pinrank_catalog::{
+    Compare, KeyRange, KeyValue, Operation, RangeQuery, Revision, Transaction, encode_record,
+};
+use pinrank_core::api::ChangeType;
+use pinrank_core::{Error, FileRef, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Entry, Key, WriteDetails, WritePosition};
+use super::record::{CommitRecord, RowName, WriteRecord};
+use super::run::{PartWriter, Run, sort_entries};
+use crate::commit::SliceReader;
+use crate::keys::{TableKeys, parse_key_suffix};
+use crate::{RowAddress, Tables};
+
+/// The number of records in one catalog read: at most 16 MiB.
+const PAGE_RECORD_COUNT: usize = 256;
+/// Bounds the memory of a step, at about 40 MiB.
+const MAX_STEP_ROW_COUNT: usize = if cfg!(test) { 1000 } else { 1 << 18 };
+
+/// What the runs contain.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The last version before `version` that has no record, or 0.
+    pub unrecorded_version: u64,
+    /// The last version that is indexed completely.
+    pub version: u64,
+    /// The number of indexed rows of the next record.
+    pub row_count: u64,
+    /// The modification revision of the key, or 0.
+    #[serde(skip)]
+    revision: Revision,
+}
+
+impl Progress {
+    pub fn decode(entry: Option<&KeyValue>) -> Result<Self> {
+        let Some(entry) = entry else { return Ok(Self::default()) };
+        Ok(Self { revision: entry.mod_revision, ..entry.decode_record()? })
+    }
+}
+
+impl Tables {
+    /// Returns once no version up to `last_version` has a record.
+    pub(crate) async fn index_history(&self, table_id: TableId, last_version: u64) -> Result<()> {
+        let (keys, mut failed_attempt) = (TableKeys(table_id), None);
+        let lock = self.inner.histories.indexer_locks.get_with(table_id, Arc::default);
+        let range = KeyRange::new(keys.record_prefix(), keys.record_key(last_version) + "\0");
+        let mut guard = None;
+        loop {
+            // A call with nothing to do must not wait for the indexing of later versions.
+            let limit = if guard.is_some() { PAGE_RECORD_COUNT } else { 0 };
+            let page = Operation::Get(RangeQuery::new(range.clone()).with_limit(limit));
+            let reads = [Operation::get(keys.progress_key()), page];
+            let result = self.catalog().transact(Transaction::new([], reads)).await?;
+            if result.reads[1].key_count == 0 {
+                return Ok(());
+            }
+            if guard.is_none() {
+                guard = Some(lock.lock().await);
+                continue;
+            }
+            let progress = Progress::decode(result.get_entry(0))?;
+            // After a step of another node, the files that the attempt was reading may be deleted.
+            if let Some((revision, outcome)) = failed_attempt.take()
+                && revision == progress.revision
+            {
+                self.open_log(table_id).read_state().await?;
+                return outcome;
+            }
+            let mut indexer =
+                Indexer { tables: self, keys, progress, entries: Vec::new(), files: Vec::new() };
+            if let Err(error) = Box::pin(indexer.index_records(&result.reads[1].entries)).await {
+                let error = error.with_context("cannot index the history");
+                failed_attempt = Some((indexer.progress.revision, Err(error)));
+            }
+        }
+    }
+}
+
+struct Indexer<'a> {
+    tables: &'a Tables,
+    keys: TableKeys,
+    /// The progress after the next step, with the revision of the previous one.
+    progress: Progress,
+    /// The entries of the next step.
+    entries: Vec<Entry>,
+    /// The files of the records that the next step deletes.
+    files: Vec<FileRef>,
+}
+
+impl Indexer<'_> {
+    async fn index_records(&mut self, records: &[KeyValue]) -> Result<()> {
+        for entry in records {
+            self.index_record(parse_key_suffix(&entry.key)?, entry.decode_record()?).await?;
+        }
+        self.commit_step(self.progress.version).await
+    }
+
+    async fn index_record(&mut self, version: u64, record: CommitRecord) -> Result<()> {
+        let writes = record.writes.read(self.tables.storage()).await?;
+        let mut rows =
+            iter_rows(version, &writes).skip(self.progress.row_count as usize).peekable();
+        while rows.peek().is_some() {
+            if self.entries.len() / 2 >= MAX_STEP_ROW_COUNT {
+                self.commit_step(version).await?;
+            }
+            let free_count = MAX_STEP_ROW_COUNT - self.entries.len() / 2;
+            let slice = Vec::from_iter(rows.by_ref().take(free_count));
+            self.add_rows(version, &slice).await?;
+            self.progress.row_count += slice.len() as u64;
+        }
+        drop(rows);
+        let CommitRecord { commit_id, unix_time_ms, .. } = record;
+        self.entries.push(Key::Time(Reverse((unix_time_ms, version))).into());
+        for WriteRecord { sequence, operation, token_id, reason, .. } in writes {
+            let details = WriteDetails { commit_id, unix_time_ms, token_id, operation, reason };
+            let key = Key::Write((version, sequence));
+            self.entries.push(Entry { key, details: Some(details.into()) });
+        }
+        self.files.extend(record.writes.get_file());
+        if version != self.progress.version + 1 {
+            self.progress.unrecorded_version = version - 1;
+        }
+        (self.progress.version, self.progress.row_count) = (version, 0);
+        Ok(())
+    }
+
+    async fn add_rows(&mut self, version: u64, rows: &[ChangedRow]) -> Result<()> {
+        let mut addressed_rows = Vec::new();
+        for &(write, change_type, name) in rows {
+            match name {
+                RowName::Id(id) => self.add_row(write, change_type, id),
+                RowName::Address(address) => addressed_rows.push((write, change_type, address)),
+            }
+        }
+        // Only a segment that the commit removed is read from the previous version.
+        for version in [version, version - 1] {
+            if addressed_rows.is_empty() {
+                return Ok(());
+            }
+            let snapshot = self.tables.open_cache(self.keys.0).await?.get_version(version).await?;
+            let is_present =
+                |row: &mut (_, _, RowAddress)| snapshot.find_segment(row.2.segment).is_some();
+            let rows = Vec::from_iter(addressed_rows.extract_if(.., is_present));
+            let addresses = Vec::from_iter(rows.iter().map(|row| row.2));
+            let (columns, mut rows) = ([snapshot.schema.id_column()], rows.into_iter());
+            let mut reader =
+                SliceReader::new(self.tables.get_row_source(), &snapshot, &addresses, &columns);
+            while let Some(batch) = reader.read_slice().await? {
+                let ids = batch.column(0).as_primitive::<Int64Type>().values();
+                for (&id, (write, change_type, _)) in ids.iter().zip(&mut rows) {
+                    self.add_row(write, change_type, id);
+                }
+            }
+        }
+        addressed_rows.first().map_or(Ok(()), |(_, _, address)| {
+            Err(Error::data_corrupted(format!(
+                "the record of version {version} names the absent segment {}",
+                address.segment
+            )))
+        })
+    }
+
+    fn add_row(&mut self, write: WritePosition, change_type: ChangeType, id: i64) {
+        let keys = [Key::Change(write, id, change_type), Key::Row(id, write, change_type)];
+        self.entries.extend(keys.map(Entry::from));
+    }
+
+    /// Stores the entries, which end by `last_version`, as a run, and deletes the records that are indexed completely.
+    async fn commit_step(&mut self, last_version: u64) -> Result<()> {
+        let (keys, storage) = (self.keys, self.tables.storage());
+        let entries = sort_entries(std::mem::take(&mut self.entries)).await?;
+        let writer = PartWriter::default().append_entries(entries).await?;
+        let entry_count = writer.entry_count;
+        let (part, upload) = writer.finish(storage).await?;
+        let run = Run { entry_count, last_version, parts: vec![part], merge: None };
+        let end_key = keys.record_key(self.progress.version) + "\0";
+        let mut operations = storage.create_tombstones(&std::mem::take(&mut self.files));
+        operations.extend([
+            Operation::put(keys.generate_run_key(), encode_record(&run)),
+            Operation::put(keys.progress_key(), encode_record(&self.progress)),
+            Operation::Delete(KeyRange::new(keys.record_prefix(), end_key)),
+        ]);
+        let compares = [
+            Compare::mod_revision(keys.progress_key(), self.progress.revision),
+            keys.compare_not_dropped(),
+        ];
+        let transaction = Transaction::new(compares, operations);
+        let revision = self.tables.commit_history_step(transaction, upload).await?;
+        self.progress.revision = revision.ok_or_else(|| {
+            Error::unavailable("another node has taken a step, or the upload expired")
+        })?;
+        Ok(())
+    }
+}
+
+type ChangedRow = (WritePosition, ChangeType, RowName);
+
+fn iter_rows(
+    version: u64,
+    writes: &[WriteRecord],
+) -> Box<dyn Iterator<Item = ChangedRow> + Send + '_> {
+    Box::new(writes.iter().flat_map(move |write| {
+        let position = (version, write.sequence);
+        write.rows.iter().map(move |(change_type, name)| (position, change_type, name))
+    }))
+}

@@ -1,0 +1,284 @@
+//! Reads a history: the writes of some IDs or since a time, and the version at a time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use chrono::{DateTime, SecondsFormat, TimeDelta, Utc};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pinrank_catalog::FormatLevel;
+use pinrank_core::api::{
+    ChangeType, HistoryPage, ListHistory, MAX_HISTORY_IDS, MAX_LISTED_IDS, Retention, WriteInfo,
+};
+use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
+
+use super::entry::{Entry, Key, WritePosition};
+use super::view::HistoryView;
+use crate::commit::COMPACTION_OPERATION;
+use crate::{Pin, SnapshotSelector, TableSelector, Tables};
+
+/// With their reasons and IDs, they stay below the 4 MiB that gRPC clients accept by default.
+const MAX_PAGE_WRITE_COUNT: usize = 1000;
+/// How far a caller's clock may be ahead of this node's.
+const MAX_CLOCK_LEAD: TimeDelta = TimeDelta::seconds(10);
+
+/// A row of a write. Pages end at one.
+pub(super) type RowPosition = (WritePosition, i64);
+
+/// A view that is complete through `head`.
+pub(super) struct History {
+    pub view: HistoryView,
+    pub head: SnapshotId,
+    /// Every write from this version on is recorded.
+    pub first_version: u64,
+}
+
+impl Tables {
+    /// Runs `query` on the history of `table`, which has every write that was acknowledged before.
+    pub(super) async fn query_history<T>(
+        &self,
+        table: TableSelector<'_>,
+        query: impl for<'a> Fn(&'a History) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        self.catalog().require_format_level(FormatLevel::RELEASE_0_3, "the history").await?;
+        let head = self.read_selected_head(table).await?;
+        self.index_history(head.table_id, head.version).await?;
+        let mut view = self.read_history_view(head.table_id).await?;
+        loop {
+            let first_version = 1 + match view.progress.version < head.version {
+                true => head.version,
+                false => view.progress.unrecorded_version,
+            };
+            let history = History { view, head, first_version };
+            let outcome = query(&history).await;
+            // The history of a table that was dropped meanwhile may have been empty.
+            self.read_selected_head(TableSelector::with_id(table.name, head.table_id)).await?;
+            if outcome.is_ok() {
+                return outcome;
+            }
+            // A merge may have deleted a run that the query was reading.
+            view = self.read_history_view(head.table_id).await?;
+            if history.view.runs.keys().all(|key| view.runs.contains_key(key)) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Returns one page of the writes of `table` that `action` selects.
+    pub async fn list_history(
+        &self,
+        mut table: TableSelector<'_>,
+        action: ListHistory,
+    ) -> Result<HistoryPage> {
+        let ids = action.ids.map(BTreeSet::from_iter);
+        if let Some(count) =
+            ids.as_ref().map(BTreeSet::len).filter(|&count| count > MAX_HISTORY_IDS)
+        {
+            return Err(Error::invalid_argument(format!(
+                "ids has {count} elements; the limit is {MAX_HISTORY_IDS}"
+            )));
+        }
+        let token = action.page_token.as_deref().map(parse_page_token).transpose()?;
+        if let Some((table_id, _)) = token {
+            table.check_id(table_id)?;
+            table.table_id = Some(table_id);
+        }
+        let since = action.since;
+        self.query_history(table, |history| {
+            let ids = ids.clone();
+            async move {
+                let start = match (token, since) {
+                    (Some((_, start)), _) => start,
+                    (None, None) => ((0, 0), i64::MIN),
+                    (None, Some(since)) => {
+                        let version = history.find_version(since.timestamp_millis() - 1).await?;
+                        ((version.map_or(0, |version| version + 1), 0), i64::MIN)
+                    }
+                };
+                history.read_page(start, ids).await
+            }
+            .boxed()
+        })
+        .await
+    }
+
+    /// Pins the version of `table` that was the newest at `time`.
+    pub async fn pin_at_time(&self, table: TableSelector<'_>, time: DateTime<Utc>) -> Result<Pin> {
+        let (name, text) = (table.name, time.to_rfc3339_opts(SecondsFormat::Millis, true));
+        if time > Utc::now() + MAX_CLOCK_LEAD {
+            return Err(Error::invalid_argument(format!("as_of {text} is in the future")));
+        }
+        let (version, table_id, first_version) = self
+            .query_history(table, |history| {
+                let version = history.find_version(time.timestamp_millis());
+                let (table_id, first_version) = (history.head.table_id, history.first_version);
+                async move { Ok((version.await?, table_id, first_version)) }.boxed()
+            })
+            .await?;
+        let Some(version) = version.filter(|&version| version >= first_version) else {
+            return Err(match first_version {
+                1 => Error::not_found(format!("table '{name}' was created after as_of {text}")),
+                _ => Error::snapshot_expired(format!(
+                    "as_of {text} precedes the history of table '{name}', which starts at version \
+                     {first_version} because an earlier release wrote the table; select a version"
+                )),
+            });
+        };
+        let table = TableSelector::with_id(name, table_id);
+        match self.pin_selected_table(table, SnapshotSelector::Version(version)).await {
+            Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                let cause = self.explain_expiry(table, version, time).await?;
+                Err(Error::snapshot_expired(format!(
+                    "as_of {text} selects version {version} of table '{name}', which has expired: \
+                     {cause}"
+                )))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// `version` was still the newest at `time`.
+    async fn explain_expiry(
+        &self,
+        table: TableSelector<'_>,
+        version: u64,
+        time: DateTime<Utc>,
+    ) -> Result<String> {
+        let pin = self.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let head = pin.snapshot();
+        let Retention { versions, seconds } = self.get_retention(head.id.table_id).await?;
+        let is_within_retention = head.id.version - version < versions
+            || ((Utc::now() - time).num_seconds().max(0) as u64) < seconds;
+        Ok(match head.blocklist.erasure_marks.last_version {
+            _ if !is_within_retention => {
+                format!("the retention is {versions} versions and {seconds} seconds")
+            }
+            erasure_version if erasure_version > version => {
+                format!("the erasure at version {erasure_version} has removed the earlier versions")
+            }
+            _ => "it was collected by an erasure, a purge or an earlier retention rule".to_owned(),
+        })
+    }
+}
+
+impl History {
+    /// Returns the version with the latest commit time up to `unix_time_ms`.
+    async fn find_version(&self, unix_time_ms: i64) -> Result<Option<u64>> {
+        let entries = self.view.read_entries([Key::select_times(unix_time_ms)], 0, 1).await?;
+        Ok(entries.first().and_then(|entry| match entry.key {
+            Key::Time(Reverse((_, version))) => Some(version),
+            _ => None,
+        }))
+    }
+
+    /// Returns the first `limit` rows from `start` through write `last`, or all if there are fewer.
+    pub async fn read_changes(
+        &self,
+        (first, first_id): RowPosition,
+        last: WritePosition,
+        limit: usize,
+    ) -> Result<Vec<(RowPosition, ChangeType)>> {
+        let range = Key::select_changes(first, first_id, last);
+        // A row has at most two entries.
+        let mut changes = list_changes(self.view.read_entries([range], first.0, 2 * limit).await?);
+        changes.truncate(limit);
+        Ok(changes)
+    }
+
+    async fn read_page(
+        &self,
+        start: RowPosition,
+        ids: Option<BTreeSet<i64>>,
+    ) -> Result<HistoryPage> {
+        let (view, first, last) = (&self.view, start.0, (self.head.version, u32::MAX));
+        let (mut writes, mut changes);
+        if let Some(ids) = ids {
+            let ranges = Vec::from_iter(ids.into_iter().map(|id| Key::select_row(id, first, last)));
+            changes = list_changes(view.read_entries(ranges, first.0, usize::MAX).await?);
+            changes.retain(|&(position, _)| position >= start);
+            let keys =
+                BTreeSet::from_iter(changes.iter().map(|((write, _), _)| Key::Write(*write)));
+            let ranges = Vec::from_iter(
+                keys.into_iter().take(MAX_PAGE_WRITE_COUNT + 1).map(|key| key..=key),
+            );
+            writes = list_writes(view.read_entries(ranges, first.0, usize::MAX).await?);
+        } else {
+            let range = Key::Write(first)..=Key::Write(last);
+            writes =
+                list_writes(view.read_entries([range], first.0, MAX_PAGE_WRITE_COUNT + 1).await?);
+            let last = writes.get(MAX_PAGE_WRITE_COUNT - 1).map_or(last, get_position);
+            changes = self.read_changes(start, last, MAX_LISTED_IDS + 1).await?;
+        }
+        let next_write =
+            writes.get(MAX_PAGE_WRITE_COUNT).map(|write| (get_position(write), i64::MIN));
+        let end =
+            changes.get(MAX_LISTED_IDS).map(|change| change.0).into_iter().chain(next_write).min();
+        let is_in_page = |position| end.is_none_or(|end| position < end);
+        let mut rows =
+            changes.into_iter().map(|change| change.0).filter(|&row| is_in_page(row)).peekable();
+        writes.retain_mut(|write| {
+            let position = get_position(write);
+            write.ids.extend(std::iter::from_fn(|| Some(rows.next_if(|row| row.0 == position)?.1)));
+            write.operation != COMPACTION_OPERATION
+                && (!write.ids.is_empty() || is_in_page((position, i64::MAX)))
+        });
+        let table_id = self.head.table_id;
+        let next_page_token =
+            end.map(|((version, sequence), id)| format!("{table_id}/{version}/{sequence}/{id}"));
+        Ok(HistoryPage { table_id, first_version: self.first_version, writes, next_page_token })
+    }
+}
+
+fn get_position(write: &WriteInfo) -> WritePosition {
+    (write.version, write.sequence)
+}
+
+fn list_writes(entries: Vec<Entry>) -> Vec<WriteInfo> {
+    let describe_write = |entry: Entry| {
+        let (Key::Write((version, sequence)), Some(details)) = (entry.key, entry.details) else {
+            return None;
+        };
+        Some(WriteInfo {
+            version,
+            sequence,
+            time: DateTime::from_timestamp_millis(details.unix_time_ms).unwrap_or_default(),
+            token: details.token_id,
+            operation: details.operation,
+            reason: details.reason,
+            ids: Vec::new(),
+        })
+    };
+    entries.into_iter().filter_map(describe_write).collect()
+}
+
+/// Returns the rows of `entries` in commit order. One that a write deletes and inserts is updated.
+fn list_changes(entries: Vec<Entry>) -> Vec<(RowPosition, ChangeType)> {
+    let mut changes = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry.key {
+        Key::Change(write, id, change_type) | Key::Row(id, write, change_type) => {
+            Some(((write, id), change_type))
+        }
+        _ => None,
+    }));
+    changes.sort();
+    changes.dedup_by(|later, earlier| {
+        let is_same_row = later.0 == earlier.0;
+        if is_same_row {
+            earlier.1 = ChangeType::Update;
+        }
+        is_same_row
+    });
+    changes
+}
+
+fn parse_page_token(token: &str) -> Result<(TableId, RowPosition)> {
+    let parse_fields = || {
+        let [table_id, version, sequence, id] = Vec::from_iter(token.split('/'))[..] else {
+            return None;
+        };
+        let write = (version.parse().ok()?, sequence.parse().ok()?);
+        Some((table_id.parse().ok()?, (write, id.parse().ok()?)))
+    };
+    parse_fields().ok_or_else(|| {
+        Error::invalid_argument(format!("page_token '{token:.100}' is not a next_page_token"))
+    })
+}

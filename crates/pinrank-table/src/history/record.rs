@@ -1,0 +1,167 @@
+//! What a commit stores about its writes.
+
+use bytes::Bytes;
+use pinrank_catalog::{FormatLevel, Operation, Transaction, decode_record, encode_record};
+use pinrank_core::api::ChangeType;
+use pinrank_core::{CommitId, FileId, Result, TokenId};
+use pinrank_storage::UploadTicket;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::TableKeys;
+use crate::log::{Payload, PayloadUpload};
+use crate::{PayloadFormat, RowAddress, Snapshot, Tables};
+
+const MAX_QUICK_ROW_COUNT: u64 = 16_384;
+
+/// The catalog value of one version, until it is indexed.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CommitRecord {
+    pub commit_id: CommitId,
+    pub unix_time_ms: i64,
+    pub writes: Payload<Vec<WriteRecord>>,
+}
+
+/// One write that changed the table.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WriteRecord {
+    pub sequence: u32,
+    pub operation: String,
+    pub token_id: Option<TokenId>,
+    pub reason: String,
+    pub rows: ChangedRows,
+}
+
+/// The rows of one write. A row that is both deleted and inserted is updated.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ChangedRows {
+    ids: Vec<(ChangeType, Vec<i64>)>,
+    /// Each segment is in the write's version or in the previous one.
+    positions: Vec<(ChangeType, FileId, RoaringBitmap)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum RowName {
+    Id(i64),
+    Address(RowAddress),
+}
+
+impl ChangedRows {
+    pub fn add_ids(&mut self, change_type: ChangeType, ids: impl IntoIterator<Item = i64>) {
+        let ids = Vec::from_iter(ids);
+        if !ids.is_empty() {
+            self.ids.push((change_type, ids));
+        }
+    }
+
+    pub fn add_positions(
+        &mut self,
+        change_type: ChangeType,
+        segment_id: FileId,
+        mut positions: RoaringBitmap,
+    ) {
+        if !positions.is_empty() {
+            positions.optimize();
+            self.positions.push((change_type, segment_id, positions));
+        }
+    }
+
+    /// Returns every live row of `snapshot` as an insertion.
+    pub fn from_creation(snapshot: &Snapshot) -> Self {
+        let mut rows = Self::default();
+        for entry in &snapshot.segments {
+            let positions = entry.list_live_positions();
+            rows.add_positions(ChangeType::Insert, entry.segment.file.id, positions);
+        }
+        rows
+    }
+
+    /// Returns the difference from `old` to `new`. It includes the rows that have only moved.
+    pub fn from_difference(old: &Snapshot, new: &Snapshot) -> Self {
+        let mut rows = Self::default();
+        let column_count = [old, new].map(|side| side.schema.stored_schema().fields().len());
+        let columns = Vec::from_iter(0..column_count[0].max(column_count[1]));
+        for (old, new) in old.diff_segments(new) {
+            let segment_id = old.or(new).expect("one snapshot has the segment").segment.file.id;
+            let [old_live, new_live] = [old, new]
+                .map(|entry| entry.map(|entry| entry.list_live_positions()).unwrap_or_default());
+            if let Some((old, new)) = old.zip(new) {
+                let patched = new.patches.list_differing_rows(&old.patches, &columns);
+                rows.add_positions(ChangeType::Update, segment_id, patched & &old_live & &new_live);
+            }
+            rows.add_positions(ChangeType::Delete, segment_id, &old_live - &new_live);
+            rows.add_positions(ChangeType::Insert, segment_id, new_live - old_live);
+        }
+        rows
+    }
+
+    /// The order is part of the format, because the indexer's progress counts rows.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ChangeType, RowName)> + Send {
+        let ids = self.ids.iter().flat_map(|(change_type, ids)| {
+            ids.iter().map(move |&id| (*change_type, RowName::Id(id)))
+        });
+        ids.chain(self.positions.iter().flat_map(|(change_type, segment_id, positions)| {
+            RowAddress::list_rows(*segment_id, positions)
+                .map(move |address| (*change_type, RowName::Address(address)))
+        }))
+    }
+
+    fn count_rows(&self) -> u64 {
+        let id_counts = self.ids.iter().map(|(_, ids)| ids.len() as u64);
+        id_counts.chain(self.positions.iter().map(|(_, _, positions)| positions.len())).sum()
+    }
+}
+
+impl PayloadFormat for Vec<WriteRecord> {
+    fn encode(&self) -> Bytes {
+        encode_record(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_record(bytes)
+    }
+
+    fn is_quick_to_encode(&self) -> bool {
+        self.iter().map(|write| write.rows.count_rows()).sum::<u64>() <= MAX_QUICK_ROW_COUNT
+    }
+}
+
+/// The record of a version that is not committed yet. Keep it until the outcome is known.
+pub(crate) struct PreparedRecord {
+    /// `None` while nodes of release 0.2.0 may run, which would collect the files that it needs.
+    writes: Option<Payload<Vec<WriteRecord>>>,
+    upload: PayloadUpload,
+}
+
+impl PreparedRecord {
+    /// The most operations that [`Self::attach_to`] adds.
+    pub const OPERATION_COUNT: usize = 3;
+
+    /// Encodes `writes`. It needs I/O only if they are too large for the catalog.
+    pub async fn new(tables: &Tables, writes: Vec<WriteRecord>) -> Result<Self> {
+        if tables.catalog().get_format_level() < FormatLevel::RELEASE_0_3 {
+            return Ok(Self { writes: None, upload: PayloadUpload(None) });
+        }
+        let (writes, upload) = Payload::write(tables.storage(), writes).await?;
+        Ok(Self { writes: Some(writes), upload })
+    }
+
+    /// Makes `transaction`, which commits `snapshot`, store the record.
+    pub fn attach_to(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Transaction {
+        let Snapshot { id, summary, .. } = snapshot;
+        transaction.success.extend(self.writes.clone().map(|writes| {
+            let (commit_id, unix_time_ms) = (id.commit_id, summary.unix_time_ms);
+            let record = encode_record(&CommitRecord { commit_id, unix_time_ms, writes });
+            Operation::put(TableKeys(id.table_id).record_key(id.version), record)
+        }));
+        self.upload.attach_ticket(transaction)
+    }
+
+    pub fn create_ticket(&self) -> Option<UploadTicket> {
+        self.upload.create_ticket()
+    }
+
+    pub fn mark_committed(self) {
+        self.upload.mark_committed();
+    }
+}

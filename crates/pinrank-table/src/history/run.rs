@@ -1,0 +1,252 @@
+//! Runs: immutable sorted sequences of entries. A run has parts, and a part has blocks and their index.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pinrank_core::blocking::run_bulk_computation;
+use pinrank_core::{BlobHandle, Error, FileRef, Result, compute_checksum};
+use pinrank_storage::{Storage, UploadKind};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Entry, Key, compress_record, decode_block, decompress_record, encode_block};
+use crate::log::PayloadUpload;
+
+/// About 8 KiB, which is what the lookup of one ID reads from each run.
+const BLOCK_ENTRY_COUNT: usize = 1024;
+/// A part of at most this size is stored in the catalog.
+const MAX_INLINE_PART_BYTES: usize = 32 << 10;
+const BLOCKS_PER_READ: usize = 16;
+const CONCURRENT_READ_COUNT: usize = 4;
+
+/// Ascending batches of entries. None is empty.
+pub(super) type EntryStream = BoxStream<'static, Result<Vec<Entry>>>;
+/// Ascending and disjoint.
+pub(super) type KeyRanges = Arc<[RangeInclusive<Key>]>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub entry_count: u64,
+    /// No entry has a later version.
+    pub last_version: u64,
+    pub parts: Vec<Part>,
+    /// Set while this is the incomplete output of a merge, which queries ignore.
+    pub merge: Option<MergeState>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MergeState {
+    /// The catalog keys of the input runs.
+    pub input_keys: Vec<String>,
+    /// The output lacks the entries from this key on.
+    pub next_key: Key,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Part {
+    first_key: Key,
+    /// The list of each block's first key and extent.
+    index: Extent,
+    contents: Contents,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Contents {
+    Inline(Bytes),
+    File(FileRef),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent {
+    offset: u32,
+    length: u32,
+    checksum: u32,
+}
+
+impl Run {
+    pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
+        self.parts.iter().filter_map(|part| match part.contents {
+            Contents::Inline(_) => None,
+            Contents::File(file) => Some(file),
+        })
+    }
+
+    /// Streams the entries in `ranges`. It reads only the blocks that can have one.
+    pub fn read_entries(&self, storage: &Storage, ranges: &KeyRanges) -> EntryStream {
+        let parts = select_overlapping(&self.parts, |part| part.first_key, ranges);
+        let (index_storage, index_ranges) = (storage.clone(), ranges.clone());
+        let reads = stream::iter(parts).map(move |part| {
+            let (storage, ranges) = (index_storage.clone(), index_ranges.clone());
+            async move {
+                let index = part.read_extents(&storage, &[part.index]).await?.remove(0);
+                let index: Vec<(Key, Extent)> = decompress_record(&index)?;
+                let blocks = select_overlapping(&index, |block| block.0, &ranges);
+                let extents = blocks.chunks(BLOCKS_PER_READ).map(|blocks| {
+                    Ok((part.clone(), Vec::from_iter(blocks.iter().map(|block| block.1))))
+                });
+                Ok::<_, Error>(stream::iter(Vec::from_iter(extents)))
+            }
+        });
+        let (storage, ranges) = (storage.clone(), ranges.clone());
+        let read_blocks = move |(part, extents): (Part, Vec<Extent>)| {
+            let (storage, ranges) = (storage.clone(), ranges.clone());
+            async move {
+                let blocks = part.read_extents(&storage, &extents).await?;
+                run_bulk_computation(blocks.len() > 1, move || decode_blocks(&blocks, &ranges))
+                    .await
+            }
+        };
+        (reads.buffered(CONCURRENT_READ_COUNT).try_flatten())
+            .map_ok(read_blocks)
+            .try_buffered(CONCURRENT_READ_COUNT)
+            .try_filter(|entries| std::future::ready(!entries.is_empty()))
+            .boxed()
+    }
+}
+
+impl Part {
+    async fn read_extents(&self, storage: &Storage, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let file = match &self.contents {
+            Contents::File(file) => file,
+            Contents::Inline(bytes) => {
+                let slice = |&Extent { offset, length, .. }| {
+                    let slice = bytes.get(offset as usize..offset as usize + length as usize);
+                    slice.map(|slice| bytes.slice_ref(slice)).ok_or_else(|| {
+                        Error::data_corrupted("a block of a history exceeds its part")
+                    })
+                };
+                return extents.iter().map(slice).collect();
+            }
+        };
+        let handles = Vec::from_iter(extents.iter().map(|&Extent { offset, length, checksum }| {
+            BlobHandle { pack: file.id, group: file.group, offset, length, checksum }
+        }));
+        Box::pin(storage.read_blobs(&handles)).await
+    }
+}
+
+fn decode_blocks(blocks: &[Bytes], ranges: &[RangeInclusive<Key>]) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for block in blocks {
+        let is_selected = |entry: &Entry| {
+            find_next_range(ranges, entry.key).is_some_and(|range| *range.start() <= entry.key)
+        };
+        entries.extend(decode_block(block)?.into_iter().filter(is_selected));
+    }
+    Ok(entries)
+}
+
+/// Returns the first of `ranges` that does not end before `key`.
+fn find_next_range(ranges: &[RangeInclusive<Key>], key: Key) -> Option<&RangeInclusive<Key>> {
+    ranges.get(ranges.partition_point(|range| *range.end() < key))
+}
+
+/// Returns the `items` that overlap `ranges`. Each item extends to the first key of the next.
+fn select_overlapping<T: Clone>(
+    items: &[T],
+    get_first_key: impl Fn(&T) -> Key,
+    ranges: &[RangeInclusive<Key>],
+) -> Vec<T> {
+    let (mut selected, mut next_index) = (Vec::new(), 0);
+    for range in ranges {
+        let [start, end] = [range.start(), range.end()]
+            .map(|&key| items.partition_point(|item| get_first_key(item) <= key));
+        selected.extend_from_slice(&items[start.saturating_sub(1).max(next_index).min(end)..end]);
+        next_index = next_index.max(end);
+    }
+    selected
+}
+
+/// Encodes one part.
+#[derive(Default)]
+pub(super) struct PartWriter {
+    bytes: Vec<u8>,
+    index: Vec<(Key, Extent)>,
+    /// Fewer than one block.
+    unwritten: Vec<Entry>,
+    pub entry_count: u64,
+}
+
+impl PartWriter {
+    /// Appends ascending `entries`, which follow all earlier ones.
+    pub async fn append_entries(mut self, mut entries: Vec<Entry>) -> Result<Self> {
+        self.entry_count += entries.len() as u64;
+        self.unwritten.append(&mut entries);
+        run_bulk_computation(self.unwritten.len() >= BLOCK_ENTRY_COUNT, move || {
+            let mut entries = std::mem::take(&mut self.unwritten);
+            self.unwritten = entries.split_off(entries.len() - entries.len() % BLOCK_ENTRY_COUNT);
+            entries.chunks(BLOCK_ENTRY_COUNT).try_for_each(|block| self.append_block(block))?;
+            Ok(self)
+        })
+        .await
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Stores the part, which must have an entry.
+    pub async fn finish(mut self, storage: &Storage) -> Result<(Part, PayloadUpload)> {
+        let entries = std::mem::take(&mut self.unwritten);
+        if !entries.is_empty() {
+            self.append_block(&entries)?;
+        }
+        let (first_key, index) = (self.index[0].0, compress_record(&self.index)?);
+        let (index, bytes) = (self.append_bytes(&index), Bytes::from(self.bytes));
+        let (contents, upload) = if bytes.len() <= MAX_INLINE_PART_BYTES {
+            (Contents::Inline(bytes), None)
+        } else {
+            let upload = storage.begin_upload().await?.with_kind(UploadKind::Metadata);
+            (Contents::File(upload.write_file(bytes).await?), Some(upload))
+        };
+        Ok((Part { first_key, index, contents }, PayloadUpload(upload)))
+    }
+
+    fn append_block(&mut self, entries: &[Entry]) -> Result<()> {
+        let extent = self.append_bytes(&encode_block(entries)?);
+        self.index.push((entries[0].key, extent));
+        Ok(())
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> Extent {
+        let (offset, length) = (self.bytes.len() as u32, bytes.len() as u32);
+        self.bytes.extend_from_slice(bytes);
+        Extent { offset, length, checksum: compute_checksum(bytes) }
+    }
+}
+
+/// Merges `streams`, whose keys are distinct.
+pub(super) fn merge_streams(streams: Vec<EntryStream>) -> EntryStream {
+    let inputs = Vec::from_iter(streams.into_iter().map(|stream| (stream, Vec::new().into_iter())));
+    stream::try_unfold(inputs, |mut inputs| async move {
+        let refills = inputs.iter_mut().filter(|(_, buffer)| buffer.len() == 0).map(
+            |(stream, buffer)| async move {
+                *buffer = stream.try_next().await?.unwrap_or_default().into_iter();
+                Ok::<_, Error>(())
+            },
+        );
+        futures::future::try_join_all(Vec::from_iter(refills)).await?;
+        inputs.retain(|(_, buffer)| buffer.len() > 0);
+        // No input has an unread entry up to this key.
+        let last_keys = inputs.iter().filter_map(|(_, buffer)| Some(buffer.as_slice().last()?.key));
+        let Some(last_key) = last_keys.min() else { return Ok(None) };
+        let mut entries = Vec::new();
+        for (_, buffer) in &mut inputs {
+            let count = buffer.as_slice().partition_point(|entry| entry.key <= last_key);
+            entries.extend(buffer.take(count));
+        }
+        Ok(Some((sort_entries(entries).await?, inputs)))
+    })
+    .boxed()
+}
+
+pub(super) async fn sort_entries(mut entries: Vec<Entry>) -> Result<Vec<Entry>> {
+    run_bulk_computation(entries.len() > BLOCK_ENTRY_COUNT, move || {
+        // The stable sort merges the ascending slices that its input consists of.
+        entries.sort_by_key(|entry| entry.key);
+        Ok(entries)
+    })
+    .await
+}
