@@ -12,6 +12,6 @@ mod status;
 mod ticket;
 mod upload_quota;
 
-pub use node::{Node, NodeConfig, TlsPaths};
+pub use node::{Node, NodeConfig, RecoveredTable, RecoveryReport, TlsPaths, describe_recovery};
 pub use pinrank_search::{LocalDirectory, RoutingConfig, SearchConfig};
 pub use status::wait_until_ready;

@@ -4,6 +4,7 @@
 //! with its [`UploadTicket`]. The durable copy is in a store (S3 or a directory) or, without one,
 //! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
 
+mod archive;
 mod cache_key;
 mod caches;
 mod config;
@@ -31,6 +32,7 @@ mod tombstone;
 mod upload;
 mod worker;
 
+pub use archive::{ArchivedState, CatalogArchive};
 pub use cache_key::{CacheKey, FileCipher};
 pub use caches::{CacheKind, FileCache};
 pub use config::{StorageConfig, StoreLocation};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::Store;
 use crate::{StorageConfig, StoreLocation};
 
-const SETTINGS_KEY: &str = "storage/settings";
+pub(crate) const SETTINGS_KEY: &str = "storage/settings";
 const DEFAULT_REPLICA_COUNT: usize = 3;
 const MAX_REPLICA_COUNT: usize = 16;
 

@@ -22,9 +22,9 @@ use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
     CacheKind, CheckedStore, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth,
-    OfflineNode, StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches,
-    controller, declaration, ephemeral, health, metrics, placement, read, references, tombstone,
-    upload, worker,
+    OfflineNode, StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, archive,
+    caches, controller, declaration, ephemeral, health, metrics, placement, read, references,
+    tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -208,11 +208,12 @@ impl Storage {
     }
 
     /// Runs the controller whenever this node is elected. Never returns. Every node must run it,
-    /// because it also records the cluster's disks.
+    /// because it also records the cluster's disks, and archives the catalog.
     pub async fn run_maintenance(&self, live_files: Arc<dyn LiveFiles>) {
         tokio::join!(
             controller::run_when_elected(&self.context, live_files),
-            controller::record_known_disks(&self.context)
+            controller::record_known_disks(&self.context),
+            archive::run_when_elected(&self.context)
         );
     }
 
@@ -356,6 +357,13 @@ impl Storage {
     /// query can be an erased row's vector. Describes the nodes that are not done; repeat it until none is.
     pub async fn remove_query_data(&self, revision: Revision) -> Result<Vec<String>> {
         caches::remove_query_data(&self.context, revision).await
+    }
+
+    /// Returns once the values that were overwritten or deleted up to catalog `revision` are neither
+    /// in the catalog's history nor in its archive.
+    pub async fn discard_catalog_history(&self, revision: Revision) -> Result<()> {
+        archive::replace_archive(&self.context, revision).await?;
+        self.context.catalog.discard_history(revision).await
     }
 
     /// Describes the uploads that began by catalog revision `max_revision` and can still commit.

@@ -19,7 +19,7 @@ use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::pending::PendingDeletion;
 use crate::placement::PlacementMap;
 use crate::protocol::DeleteFiles;
-use crate::{DeletionReport, OfflineNode, caches, controller};
+use crate::{DeletionReport, OfflineNode, archive, caches, controller};
 
 pub(crate) const FILES_PER_TOMBSTONE: usize = 4096;
 const TOMBSTONES_PER_TRANSACTION: usize = 8;
@@ -61,6 +61,9 @@ pub(crate) async fn apply_tombstones(context: &Context) -> Result<DeletionReport
 async fn apply_listed_tombstones(context: &Context) -> Result<DeletionReport> {
     let mut report = DeletionReport::default();
     let listing = context.catalog.list(TOMBSTONES_PREFIX).await?;
+    if let Some(revision) = listing.entries.iter().map(|entry| entry.mod_revision).max() {
+        archive::archive_revision(context, revision).await?;
+    }
     for entries in listing.entries.chunks(MAX_TRANSACTION_OPERATIONS) {
         let mut files =
             entries.iter().map(KeyValue::decode).collect::<Result<Vec<Vec<FileRef>>>>()?.concat();

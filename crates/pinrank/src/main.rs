@@ -7,6 +7,7 @@ mod demo;
 mod host;
 mod node;
 mod process;
+mod recover;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -37,6 +38,8 @@ enum Command {
     Host(host::HostCommand),
     /// Run one node of a cluster.
     Node(Box<node::NodeCommand>),
+    /// Report what a store can recover of its lost catalog, and the ID with which nodes then do so.
+    Recover(recover::RecoverCommand),
     #[command(flatten)]
     Client(Box<commands::ClientCommand>),
 }
@@ -66,6 +69,7 @@ async fn run_command() -> ExitCode {
         Command::Cluster(command) => command.run().await,
         Command::Host(command) => command.run().await,
         Command::Node(command) => command.run().await,
+        Command::Recover(command) => command.run().await,
         Command::Client(command) => command.run().await,
     };
     match outcome {

@@ -3,6 +3,7 @@
 mod config;
 mod deferred_store;
 mod join_checks;
+mod recovery;
 mod revocations;
 mod worker_sample;
 
@@ -25,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::{NodeConfig, TlsPaths};
+pub use self::recovery::{RecoveredTable, RecoveryReport, describe_recovery};
 use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
 use crate::http::HttpServer;
@@ -65,6 +67,7 @@ impl Node {
         let catalog = Catalog::connect(config.catalog.clone()).await?;
         catalog.check_compaction_permission().await?;
         config.storage.detect_store_outage(&catalog).await?;
+        recovery::recover_empty_catalog(config, &catalog).await?;
         let join_options = join_checks::create_join_options(config).await?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;

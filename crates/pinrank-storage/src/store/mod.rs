@@ -1,5 +1,6 @@
 //! Stores that hold the durable copy of every file: S3, a directory, or memory in tests.
 
+mod archive;
 mod damage;
 mod directory;
 mod fingerprint;
@@ -255,8 +256,12 @@ impl Store {
                 .map(|batch| async move { self.limit_wait(directory.delete_files(batch)).await? });
             return deletions.buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect().await;
         }
-        let paths = stream::iter(file_ids).map(|file_id| Ok(get_path(file_id)));
-        let mut outcomes = self.objects.delete_stream(paths.boxed());
+        self.delete_paths(file_ids.into_iter().map(get_path).collect()).await
+    }
+
+    /// Succeeds for objects that do not exist.
+    async fn delete_paths(&self, paths: Vec<Path>) -> Result<()> {
+        let mut outcomes = self.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}

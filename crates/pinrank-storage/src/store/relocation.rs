@@ -98,16 +98,20 @@ impl Store {
                 outcome => outcome?,
             };
             files.retain(|file| !coverage.is_closed(file.id.upload_id()));
-            let lookups = stream::iter(files).map(|file| async move {
-                Ok((!self.contains_file(file).await?).then_some(file.id))
-            });
-            lookups
-                .buffer_unordered(CONCURRENT_LOOKUP_COUNT)
-                .try_filter_map(future::ok)
-                .try_collect()
-                .await
+            self.select_missing_files(files).await
         };
         verify_files(find_missing_files, generation).await
+    }
+
+    /// Looks up each of `files`.
+    pub async fn select_missing_files(&self, files: Vec<FileRef>) -> Result<BTreeSet<FileId>> {
+        let lookups = stream::iter(files)
+            .map(|file| async move { Ok((!self.contains_file(file).await?).then_some(file.id)) });
+        lookups
+            .buffer_unordered(CONCURRENT_LOOKUP_COUNT)
+            .try_filter_map(future::ok)
+            .try_collect()
+            .await
     }
 
     async fn contains_file(&self, file: FileRef) -> Result<bool> {

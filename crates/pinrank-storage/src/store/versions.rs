@@ -70,6 +70,23 @@ impl ObjectVersions {
         self.delete_versions(self.list_all_versions(&self.add_prefix(path)).await?).await
     }
 
+    /// Deletes every version of the objects in `directory` whose names are `is_dead`.
+    pub(super) async fn delete_named_versions(
+        &self,
+        directory: Path,
+        is_dead: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        if !self.detect_versioning().await? {
+            return Ok(());
+        }
+        let prefix = format!("{}/", self.add_prefix(directory.clone()));
+        let mut listing = self.list_all_versions(&self.add_prefix(directory)).await?;
+        for versions in &mut listing {
+            versions.retain(|version| version.key.strip_prefix(&prefix).is_some_and(&is_dead));
+        }
+        self.delete_versions(listing).await
+    }
+
     /// Deletes the versions that the object at `path` had before its latest one. It holds one page of
     /// them at a time, and is safe beside concurrent writes and deletions of the same kind.
     pub(super) async fn delete_noncurrent_versions(&self, path: Path) -> Result<()> {

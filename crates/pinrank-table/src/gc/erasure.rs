@@ -210,7 +210,7 @@ impl Tables {
         if let Some(revision) = confirmed_revision {
             // Deleted log records and checkpoints of format version 2 hold unencrypted values.
             sleep(HISTORY_DELAY).await;
-            self.catalog().discard_history(revision).await?;
+            self.storage().discard_catalog_history(revision).await?;
         }
         for erasure in erasures {
             if get_revision(erasure) <= confirmed_revision {

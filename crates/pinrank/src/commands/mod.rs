@@ -22,7 +22,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 
 use self::connection::CommonOptions;
-pub use self::output::{OutputClosed, print_message};
+pub use self::output::{OutputClosed, print_message, print_result};
 
 #[derive(Subcommand)]
 pub enum ClientCommand {

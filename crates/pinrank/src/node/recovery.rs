@@ -7,7 +7,7 @@ use clap::Args;
 #[derive(Args)]
 #[command(next_help_heading = "Recovery options")]
 pub struct RecoveryOptions {
-    /// Accept a catalog that was restored from a backup, discarding all later writes
+    /// Accept a catalog that was restored from a backup, or that `pinrank recover` reported, discarding all later writes
     #[arg(long, value_name = "ID")]
     pub(super) accept_rollback: Option<u64>,
     /// Start a stopped cluster without the coordinators that do not return

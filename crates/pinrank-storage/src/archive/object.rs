@@ -1,0 +1,101 @@
+//! The objects of the archive. docs/storage-format.md describes them.
+
+use std::fmt;
+
+use bytes::Bytes;
+use pinrank_catalog::{Revision, decode_record, encode_record};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Result, compute_checksum, extend_checksum};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Store;
+
+const FORMAT_SUFFIX: &str = ".v1";
+
+/// An object has the keys that changed after `start` and up to `end`, as they were at `end`. That is
+/// a fact about one history, so objects of concurrent writers never contradict each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ObjectName {
+    /// Only the revisions of one epoch are comparable.
+    pub epoch: u64,
+    pub end: Revision,
+    /// 0 in a snapshot, which has all keys.
+    pub start: Revision,
+}
+
+impl fmt::Display for ObjectName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}-{}{FORMAT_SUFFIX}", self.epoch, self.start, self.end)
+    }
+}
+
+impl ObjectName {
+    pub fn parse(name: &str) -> Option<Self> {
+        let [epoch, start, end] = Vec::from_iter(name.strip_suffix(FORMAT_SUFFIX)?.split('-'))[..]
+        else {
+            return None;
+        };
+        Some(Self {
+            epoch: epoch.parse().ok()?,
+            start: start.parse().ok()?,
+            end: end.parse().ok()?,
+        })
+    }
+
+    pub fn is_snapshot(self) -> bool {
+        self.start == 0
+    }
+
+    fn compute_checksum(self, record: &[u8]) -> [u8; 4] {
+        extend_checksum(compute_checksum(self.to_string().as_bytes()), record).to_le_bytes()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchiveObject {
+    /// The writer's clock before it read revision `end`.
+    pub unix_time_ms: u64,
+    pub keys: Vec<ArchivedKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchivedKey {
+    pub key: String,
+    /// `None` if the key was deleted.
+    pub value: Option<Bytes>,
+    pub revision: Revision,
+}
+
+impl ArchiveObject {
+    /// Returns the size of the object.
+    pub async fn write(self, store: &Store, name: ObjectName) -> Result<u64> {
+        let record = run_blocking(move || {
+            let record = encode_record(&self);
+            Ok([&record[..], &name.compute_checksum(&record)].concat())
+        });
+        let bytes = record.await?;
+        let byte_count = bytes.len() as u64;
+        store.write_archive_object(&name.to_string(), bytes).await.and(Ok(byte_count))
+    }
+
+    pub async fn read(store: &Store, name: ObjectName) -> Result<Self> {
+        let bytes = store.read_archive_object(&name.to_string()).await?;
+        run_blocking(move || match bytes.split_last_chunk() {
+            Some((record, checksum)) if *checksum == name.compute_checksum(record) => {
+                decode_record(record)
+            }
+            _ => Err(Error::data_corrupted(format!(
+                "archive object {name} does not match its checksum"
+            ))),
+        })
+        .await
+    }
+}
+
+/// Lists the objects in ascending order.
+pub(super) async fn list_objects(store: &Store) -> Result<Vec<ObjectName>> {
+    let names = store.list_archive_objects().await?;
+    let mut names = Vec::from_iter(names.iter().filter_map(|name| ObjectName::parse(name)));
+    names.sort_unstable();
+    Ok(names)
+}
