@@ -127,6 +127,7 @@ class AsyncResult(_Wrapper[Result]):
         self.schema = blocking.schema
         self.table_id = blocking.table_id
         self.version = blocking.version
+        self.takedown_version = blocking.takedown_version
         self.row_counts = blocking.row_counts
         # One task waits at a time, so that no other holds the stream's lock during a read.
         self._lock = asyncio.Lock()
@@ -247,6 +248,7 @@ class AsyncTable(_AsyncReader[Table]):
     lift_takedown = _wrap_method(Table.lift_takedown)
     list_takedowns = _wrap_method(Table.list_takedowns)
     history = _wrap_method(Table.history)
+    changes = _wrap_factory(Table.changes, AsyncResult)
     describe_erasure = _wrap_method(Table.describe_erasure)
     list_erasures = _wrap_method(Table.list_erasures)
     _poll_erasure = _wrap_method(Table._poll_erasure)

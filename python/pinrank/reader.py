@@ -25,6 +25,8 @@ if TYPE_CHECKING:
         references: bool
         version: int | None
         tag: str | None
+        exclude_takedowns: bool
+        takedown_version: int | None
         offset: int | None
         limit: int | None
         timeout_ms: int | None
@@ -36,6 +38,8 @@ _READ_OPTIONS = (
     "references",
     "version",
     "tag",
+    "exclude_takedowns",
+    "takedown_version",
     "offset",
     "limit",
     "timeout_ms",
@@ -49,6 +53,7 @@ class Reader:
     - `columns`: the default omits vector and blob columns. `["*"]` is all, `[]` only the ID.
     - `references`: return the JSON record of each reference instead of its object.
     - `version` or `tag`: the version of a table to read instead of the latest.
+    - `exclude_takedowns`: omit the rows whose IDs are barred now, or at `takedown_version`.
     - `offset`, `limit`: a page of the result. `offset` needs a snapshot, `version` or `tag`.
     - `timeout_ms`: a deadline for the whole read, including the consumer's time.
     """
@@ -84,10 +89,22 @@ class Reader:
         return self._read_rows({"scan": True}, options)
 
     def count_rows(
-        self, where: str | None = None, *, version: int | None = None, tag: str | None = None
+        self,
+        where: str | None = None,
+        *,
+        version: int | None = None,
+        tag: str | None = None,
+        exclude_takedowns: bool = False,
     ) -> int:
         """Return the exact number of rows that match `where`."""
-        with self.scan(where=where, version=version, tag=tag, columns=[], limit=0) as result:
+        with self.scan(
+            where=where,
+            version=version,
+            tag=tag,
+            exclude_takedowns=exclude_takedowns,
+            columns=[],
+            limit=0,
+        ) as result:
             return result.row_counts[0]
 
     def get_schema(self) -> pa.Schema:

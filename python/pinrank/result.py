@@ -47,14 +47,22 @@ class Result:
 
     @property
     def version(self) -> int:
-        """The version that every row comes from."""
+        """The version that every row comes from, or with which a change feed ends."""
         return TableVersion(int(self.schema.metadata[b"pinrank.version"]), self.table_id)
+
+    @property
+    def takedown_version(self) -> int | None:
+        """With `exclude_takedowns`, the version whose barred rows the result omits."""
+        version = self.schema.metadata.get(b"pinrank.takedown_version")
+        return None if version is None else int(version)
 
     @property
     def row_counts(self) -> list[int]:
         """The row count of each query in the whole result, whatever `offset` and `limit` are."""
         if self._row_counts is None:
-            self._row_counts = list(json.loads(self.schema.metadata[b"pinrank.row_counts"]))
+            self._row_counts = list(
+                json.loads(self.schema.metadata.get(b"pinrank.row_counts", "[]"))
+            )
         return self._row_counts
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:

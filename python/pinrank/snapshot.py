@@ -54,22 +54,30 @@ class Snapshot(Reader):
         min_score: float | None = None,
         where: str | None = None,
         columns: Sequence[str] | None = None,
+        exclude_takedowns: bool = False,
     ) -> list[Partition]:
         """Divide a search into at most `partitions` groups of consecutive queries.
 
         Reading the partitions in order gives the same rows as `search`.
         """
         fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
-        return self._plan_read({**fields, "min_score": min_score}, partitions, vectors)
+        options = {"min_score": min_score, "exclude_takedowns": exclude_takedowns}
+        return self._plan_read({**fields, **options}, partitions, vectors)
 
     def plan_scan(
-        self, *, partitions: int = 1, where: str | None = None, columns: Sequence[str] | None = None
+        self,
+        *,
+        partitions: int = 1,
+        where: str | None = None,
+        columns: Sequence[str] | None = None,
+        exclude_takedowns: bool = False,
     ) -> list[Partition]:
         """Divide a scan into at most `partitions` ranges of rows, whose sizes differ by at most 1.
 
         Reading the partitions in order gives the same rows as `scan`.
         """
-        return self._plan_read({"scan": True, "where": where, "columns": columns}, partitions)
+        options = {"where": where, "columns": columns, "exclude_takedowns": exclude_takedowns}
+        return self._plan_read({"scan": True, **options}, partitions)
 
     def _plan_read(
         self, fields: Mapping[str, object], partitions: int, vectors: Vectors | None = None

@@ -30,6 +30,7 @@ from .records import (
     VersionInfo,
     WriteInfo,
 )
+from .result import Result
 from .snapshot import Snapshot
 
 if TYPE_CHECKING:
@@ -203,6 +204,28 @@ class Table(Reader):
             if "next_page_token" not in page:
                 return list(writes.values())
             body["page_token"] = page["next_page_token"]
+
+    def changes(
+        self,
+        from_version: int | None = None,
+        to_version: int | None = None,
+        *,
+        columns: Sequence[str] | None = None,
+        cursor: str | None = None,
+        page_row_count: int | None = None,
+    ) -> Result:
+        """Stream the rows that changed after `from_version`, or after `cursor`, in commit order.
+
+        Each row has `_version`, `_change_type`, `_cursor`, the ID and `columns`. The last row, and
+        one in every `page_row_count`, has a cursor. The values of a removed or barred row are null.
+        Without `columns`, the feed outlives retention and erasures. With them, a version that has
+        expired raises `SnapshotExpiredError`.
+        """
+        body = {"from_version": from_version, "to_version": to_version, "cursor": cursor}
+        options = {"table": self.name, "columns": columns, "page_row_count": page_row_count}
+        table_id = resolve_table_id(from_version, resolve_table_id(to_version))
+        request = encode_json({**body, **options, "table_id": table_id})
+        return Result(self._get_connection().read_changes(request))
 
     def erase(
         self,

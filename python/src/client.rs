@@ -87,6 +87,12 @@ impl Client {
         PendingCall::spawn(queue, async move { client.read_rows(request).await.map(Some) })
     }
 
+    fn read_changes(&self, py: Python<'_>, request: &str) -> PyResult<ResultStream> {
+        let request = decode_json(py, "changes", request)?;
+        let stream = block_on(py, self.0.get(py)?.read_changes(request))?;
+        ResultStream::from_batches(py, stream.schema(), Box::pin(stream))
+    }
+
     fn read_partition(
         &self,
         py: Python<'_>,

@@ -1,12 +1,12 @@
 //! The rows of one read.
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use pinrank_client::{Error, Result};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -36,15 +36,22 @@ type IndexedBatch = (u64, RecordBatch);
 
 /// A failed or closed stream repeats its error, so that it never appears to be complete.
 enum State {
-    Open { stream: Pin<Box<pinrank_client::ResultStream>>, last_batch: Option<IndexedBatch> },
+    Open { stream: BoxStream<'static, Result<RecordBatch>>, last_batch: Option<IndexedBatch> },
     Complete,
     Failed(Error),
 }
 
 impl ResultStream {
     pub fn new(py: Python<'_>, stream: pinrank_client::ResultStream) -> PyResult<Self> {
-        let schema = stream.schema();
-        let state = State::Open { stream: Box::pin(stream), last_batch: None };
+        Self::from_batches(py, stream.schema(), stream.boxed())
+    }
+
+    pub fn from_batches(
+        py: Python<'_>,
+        schema: SchemaRef,
+        stream: BoxStream<'static, Result<RecordBatch>>,
+    ) -> PyResult<Self> {
+        let state = State::Open { stream, last_batch: None };
         let cursor = Cursor {
             state: state.into(),
             next_index: 0.into(),

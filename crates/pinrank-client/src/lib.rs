@@ -29,7 +29,7 @@ mod table;
 pub use assembler::{ResultStream, StreamOptions};
 pub use batch_copy::copy_batch;
 pub use batch_size::{find_batch_end, measure_array, measure_rows};
-pub use client::{Client, ClientOptions, WriteData};
+pub use client::{ChangeStream, Client, ClientOptions, WriteData};
 pub use fetch::BlobFetcher;
 pub use pinrank_core::{
     Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api, parse_json_value,

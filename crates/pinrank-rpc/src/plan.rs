@@ -73,6 +73,9 @@ pub struct PlanBlock {
 pub struct ReadHeader {
     /// The snapshot that every row comes from.
     pub snapshot: SnapshotId,
+    /// With `exclude_takedowns`, the version whose barred rows the result omits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takedown_version: Option<u64>,
     /// The row count of each query in the whole result. A lookup or a scan has one count.
     pub row_counts: Vec<u64>,
     /// The rows of the whole result that `offset` and `limit` select.
@@ -144,6 +147,7 @@ impl OpenRead {
             lease: Some(session.lease),
             table_id: Some(header.snapshot.table_id),
             commit_id: Some(header.snapshot.commit_id),
+            takedown_version: header.takedown_version,
             offset: Some(offset),
             limit: Some(header.range.end - offset),
             ..request.clone()

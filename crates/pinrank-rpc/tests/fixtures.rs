@@ -36,6 +36,7 @@ fn client_messages_match_their_fixtures() {
     let LeaseGrant { table_id, lease, .. } = grant;
     let session = ReadSession { cursor, table_id, lease, is_server_held: true };
     let header = ReadHeader {
+        takedown_version: None,
         snapshot: SnapshotId { table_id, version: 7, commit_id: CommitId([4; 16]) },
         row_counts: vec![50],
         range: 0..50,

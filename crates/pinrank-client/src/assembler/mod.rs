@@ -183,6 +183,11 @@ impl ResultStream {
         self.header.snapshot
     }
 
+    /// Returns the version whose barred rows the result omits, if it has `exclude_takedowns`.
+    pub fn takedown_version(&self) -> Option<u64> {
+        self.header.takedown_version
+    }
+
     /// Returns the row count of each query in the whole result, whatever `offset` and `limit` are.
     pub fn row_counts(&self) -> &[u64] {
         &self.header.row_counts

@@ -173,7 +173,7 @@ impl Client {
     }
 }
 
-fn create_flight_client(channel: Channel) -> FlightServiceClient<Channel> {
+pub(super) fn create_flight_client(channel: Channel) -> FlightServiceClient<Channel> {
     FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 

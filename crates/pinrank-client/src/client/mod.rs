@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod balancer;
+mod changes;
 mod coordinator;
 mod failover;
 mod flight;
@@ -19,6 +20,7 @@ use pinrank_core::{Error, Result};
 use pinrank_rpc::{ClientTls, RpcClient};
 use tonic::metadata::AsciiMetadataValue;
 
+pub use self::changes::ChangeStream;
 use self::coordinator::{Coordinator, parse_url};
 use self::failover::CoordinatorSet;
 use self::remote_plan::RemotePlanService;

@@ -32,6 +32,7 @@ impl Snapshot {
         }
         let header =
             self.client.read_rows(ReadRequest { limit: Some(0), ..request.clone() }).await?;
+        let request = ReadRequest { takedown_version: header.takedown_version(), ..request };
         let (query_count, rows_per_query) = (header.row_counts().len(), header.row_counts()[0]);
         let mut query_starts = vec![0];
         for row_count in header.row_counts() {

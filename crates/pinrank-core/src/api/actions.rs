@@ -284,6 +284,8 @@ define_actions! {
         pub cursor: Option<String>,
         /// Ends with this version. The default is the latest.
         pub to_version: Option<u64>,
+        /// The most IDs of the page. The default and the limit is 32,768.
+        pub page_row_count: Option<usize>,
     } -> ChangePage;
 
     /// Lists the dropped tables whose takedowns are kept.

@@ -1,13 +1,16 @@
-//! The results of `list_history` and `list_changes`.
+//! The history and the change feed.
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{deserialize_ids, serialize_ids};
+use super::encoding::{deserialize_columns, deserialize_ids, serialize_ids};
 use crate::{TableId, TokenId};
 
 /// The most `ids` of one `list_history`.
 pub const MAX_HISTORY_IDS: usize = 10_000;
+
+/// The column of a change feed from whose last value that is not null it can be continued.
+pub const CURSOR_COLUMN: &str = "_cursor";
 
 /// What a write did to one ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +26,19 @@ pub enum ChangeType {
     TakeDown,
     /// It lifted the bar.
     LiftTakedown,
+}
+
+impl ChangeType {
+    /// Returns the name that JSON and the column `_change_type` have.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Insert => "insert",
+            Self::Update => "update",
+            Self::Delete => "delete",
+            Self::TakeDown => "take_down",
+            Self::LiftTakedown => "lift_takedown",
+        }
+    }
 }
 
 /// One committed write.
@@ -84,4 +100,33 @@ pub struct ChangePage {
     pub cursor: String,
     /// Whether more changes up to `to_version` may follow.
     pub has_more: bool,
+}
+
+/// A read of the change feed as rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadChanges {
+    /// The table's name.
+    pub table: String,
+    /// Refuses the request unless the table has this ID.
+    pub table_id: Option<TableId>,
+    /// Starts after this version. With 0, the feed inserts every row.
+    pub from_version: Option<u64>,
+    /// A cursor of an earlier read, in place of `from_version`.
+    pub cursor: Option<String>,
+    /// Ends with this version. The default is the latest.
+    pub to_version: Option<u64>,
+    /// The columns to return besides the ID. The default is none; `["*"]` selects all.
+    #[serde(deserialize_with = "deserialize_columns")]
+    pub columns: Option<Vec<String>>,
+    /// The most rows from one cursor to the next.
+    pub page_row_count: Option<usize>,
+}
+
+/// The Flight ticket of a change feed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangesTicket<T = ReadChanges> {
+    /// The request.
+    pub changes: T,
 }

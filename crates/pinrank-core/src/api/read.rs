@@ -57,6 +57,13 @@ pub struct ReadRequest {
     pub lease: Option<LeaseId>,
     /// Reads the version that this tag names.
     pub tag: Option<String>,
+    /// Omits the rows whose IDs are barred now, although the version that is read has them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub exclude_takedowns: bool,
+    /// With `exclude_takedowns`: applies the bars of this version instead of the latest, so that all
+    /// parts of one result omit the same rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub takedown_version: Option<u64>,
     /// Refuses the request unless the table has this ID.
     pub table_id: Option<TableId>,
     /// Refuses the request unless this commit created the snapshot.
@@ -177,6 +184,15 @@ impl ReadRequest {
         }
         if self.offset.is_some_and(|offset| offset > 0) && count_true(&selectors) == 0 {
             return Some("offset requires version, lease or tag".into());
+        }
+        if self.takedown_version.is_some() && !self.exclude_takedowns {
+            return Some("takedown_version requires exclude_takedowns".into());
+        }
+        if self.row_range().start > 0 && self.exclude_takedowns && self.takedown_version.is_none() {
+            return Some(
+                "offset with exclude_takedowns requires the takedown_version of the first page"
+                    .into(),
+            );
         }
         if id_count > MAX_K {
             return Some(format!("ids has {id_count} elements; the limit is {MAX_K}"));

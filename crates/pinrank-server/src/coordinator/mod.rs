@@ -1,6 +1,7 @@
 //! The coordinator role: everything that a client can ask for, independent of the transport.
 
 mod actions;
+mod changes;
 mod json_merge;
 mod lineage;
 mod memory_budget;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use arrow_flight::{FlightData, SchemaAsIpc, Ticket};
 use axum::Extension;
 use axum::body::Body;
@@ -15,9 +16,11 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use pinrank_client::ResultStream;
 use pinrank_core::Result;
+use pinrank_core::api::{ChangesTicket, ReadChanges, parse_json};
 use pinrank_rpc::Caller;
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use pinrank_rpc::grpc::{convert_from_status, convert_to_status};
+use serde::de::IgnoredAny;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstDecoder;
 
@@ -41,6 +44,10 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
     let mut tickets = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
     let ticket = tickets.message().await.map_err(convert_from_status)?.unwrap_or_default();
     tickets.trailers().await.map_err(convert_from_status)?;
+    if serde_json::from_slice::<ChangesTicket<IgnoredAny>>(&ticket.ticket).is_ok() {
+        let ChangesTicket { changes } = parse_json("ticket", &ticket.ticket)?;
+        return open_change_body(coordinator, caller, changes).await;
+    }
     let request = parse_ticket(ticket.ticket).await?;
     let (rows, memory) = coordinator.open_stream(caller, request, false).await?;
 
@@ -53,8 +60,29 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
     };
     let reservation = memory.reservation.clone();
     let messages = encode_messages(rows, move |end_row| memory.release_rows(end_row))?;
-    let frames = send_reply(messages, FRAME_BYTES, reservation, abort).boxed();
-    let frames = stream::unfold(Some(frames), |frames| async {
+    Ok(create_body(send_reply(messages, FRAME_BYTES, reservation, abort)))
+}
+
+async fn open_change_body(
+    coordinator: &Arc<Coordinator>,
+    caller: &Caller,
+    request: ReadChanges,
+) -> Result<Body> {
+    let (feed, first_page) = coordinator.open_change_feed(caller, request).await?;
+    let (schema, reservation) = (feed.schema.clone(), feed.reservation.clone());
+    let mut encoder = BatchEncoder::new(schema.clone())?;
+    let batches = feed.stream_pages(first_page).map(move |batch| encoder.frame_batch(&batch?));
+    let messages = prepend_schema(&schema, batches);
+    Ok(create_body(send_reply(
+        messages,
+        FRAME_BYTES,
+        reservation,
+        coordinator.wait_for_token_end(caller),
+    )))
+}
+
+fn create_body(frames: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Body {
+    let frames = stream::unfold(Some(frames.boxed()), |frames| async {
         let mut frames = frames?;
         let status = match frames.try_next().await {
             Ok(Some(bytes)) => return Some((Frame::data(bytes), Some(frames))),
@@ -66,7 +94,7 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
         status.add_header(&mut trailers).ok()?;
         Some((Frame::trailers(trailers), None))
     });
-    Ok(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))))
+    Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)))
 }
 
 /// Returns the parts of the messages for the schema and the batches of `rows`.
@@ -74,7 +102,7 @@ fn encode_messages(
     rows: ResultStream,
     release_rows: impl Fn(u64),
 ) -> Result<impl Stream<Item = Result<Bytes>>> {
-    let schema = FlightData::from(SchemaAsIpc::new(&rows.schema(), &Default::default()));
+    let schema = rows.schema();
     let (mut encoder, mut unsent_rows) = (BatchEncoder::new(rows.schema())?, rows.row_range());
     let (mut rows, mut end_row) = (rows, unsent_rows.start);
     // The next batch is polled only after all parts of the previous one were sent.
@@ -93,6 +121,15 @@ fn encode_messages(
         parts.extend(unsent_rows.is_empty().then(Bytes::new));
         Ok(parts)
     });
+    Ok(prepend_schema(&schema, batches))
+}
+
+/// Returns the parts of the message for `schema`, and then those of `batches`.
+fn prepend_schema<S: Stream<Item = Result<Vec<Bytes>>>>(
+    schema: &Schema,
+    batches: S,
+) -> impl Stream<Item = Result<Bytes>> + use<S> {
+    let schema = FlightData::from(SchemaAsIpc::new(schema, &Default::default()));
     let messages = stream::iter([frame_message(&schema)]).chain(batches);
-    Ok(messages.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten())
+    messages.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten()
 }

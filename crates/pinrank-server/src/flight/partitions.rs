@@ -30,6 +30,7 @@ pub(crate) async fn plan_partitions(
     let request = ReadRequest {
         lease: None,
         ticket_lease: Some(lease),
+        takedown_version: result.takedown_version(),
         version: Some(snapshot.version),
         table_id: Some(snapshot.table_id),
         commit_id: Some(snapshot.commit_id),

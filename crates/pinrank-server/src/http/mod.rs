@@ -1,6 +1,7 @@
 //! HTTP: health checks and metrics on every node; the JSON API and the web page on coordinators.
 
 mod blobs;
+mod changes;
 mod error;
 mod listener;
 mod page;
@@ -75,6 +76,7 @@ pub(crate) fn create_api_routes(
     let api = Api { context, coordinator };
     Router::new()
         .route("/v1/tables/{table}/search", post(search::search_table))
+        .route("/v1/tables/{table}/changes", post(changes::read_changes))
         .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))
         .route("/v1/actions/{action}", post(run_action))
         .route_layer(from_fn_with_state(api.clone(), require_token))

@@ -32,14 +32,16 @@ pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
 const MAX_UNRENEWED_DURATION: Duration = Duration::from_millis(400);
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_PAGE_ROW_COUNT: u64 = 100_000;
-const MAX_PAGE_BYTES: usize = 64 << 20;
-const PAGE_SUFFIX: &[u8] = b"]}";
+pub(super) const MAX_PAGE_BYTES: usize = 64 << 20;
+pub(super) const PAGE_SUFFIX: &[u8] = b"]}";
 
 /// The fields of a page apart from `rows`.
 #[derive(Serialize)]
 struct Page<'a> {
     table_id: TableId,
     version: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    takedown_version: Option<u64>,
     row_counts: &'a [u64],
     #[serde(skip_serializing_if = "Option::is_none")]
     next_page_token: Option<String>,
@@ -52,14 +54,7 @@ pub(super) async fn search_table(
     body: Bytes,
 ) -> HttpResult<Response> {
     let mut open = parse_search_body(body).await?;
-    if !open.request.table.is_empty() && open.request.table != table {
-        let message = format!(
-            "the path names table '{table}', but the body names '{:.255}'",
-            open.request.table
-        );
-        return Err(Error::invalid_argument(message).into());
-    }
-    open.request.table = table;
+    apply_path_table(&mut open.request.table, table)?;
     let timeout_ms = open.request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms)).map(move |()| {
         Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
@@ -70,6 +65,17 @@ pub(super) async fn search_table(
         error = timeout.clone() => Err(error.into()),
         page = read_page(&api, &caller, open, timeout).boxed() => Ok(page?),
     }
+}
+
+/// Sets the `table` of a body to that of the path, and refuses another one.
+pub(super) fn apply_path_table(table: &mut String, path_table: String) -> Result<()> {
+    if !table.is_empty() && *table != path_table {
+        return Err(Error::invalid_argument(format!(
+            "the path names table '{path_table}', but the body names '{table:.255}'"
+        )));
+    }
+    *table = path_table;
+    Ok(())
 }
 
 async fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {
@@ -86,6 +92,7 @@ async fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Resul
     let page = Page {
         table_id: header.snapshot.table_id,
         version: header.snapshot.version,
+        takedown_version: header.takedown_version,
         row_counts: &header.row_counts,
         next_page_token: create_page_token(request, header).await?,
     };

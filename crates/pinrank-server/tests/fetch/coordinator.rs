@@ -71,6 +71,7 @@ impl Plan {
             ReadSession { cursor: CursorId::generate(), table_id: TABLE_ID, lease, is_server_held };
         let (start, row_count) = (request.offset.unwrap_or(0), self.rows.len() as u64);
         let header = ReadHeader {
+            takedown_version: None,
             snapshot: self.snapshot,
             row_counts: vec![row_count / QUERY_COUNT as u64; QUERY_COUNT],
             range: start..row_count.min(start + request.limit.unwrap_or(row_count)),

@@ -12,7 +12,7 @@ use super::query::{History, RowPosition};
 use crate::{TableSelector, Tables};
 
 /// With one group for each, they stay below the 4 MiB that gRPC clients accept by default.
-const MAX_PAGE_ROW_COUNT: usize = if cfg!(test) { 500 } else { 32_768 };
+const MAX_PAGE_ROW_COUNT: usize = 32_768;
 /// Stands for version 0, and for the last version that an earlier release wrote.
 const UNKNOWN_COMMIT_ID: CommitId = CommitId([0; 16]);
 
@@ -88,9 +88,15 @@ impl Tables {
                 ));
             }
         };
+        let row_count = action.page_row_count.unwrap_or(MAX_PAGE_ROW_COUNT);
+        if !(1..=MAX_PAGE_ROW_COUNT).contains(&row_count) {
+            return Err(Error::invalid_argument(format!(
+                "page_row_count is {row_count}; it must be from 1 to {MAX_PAGE_ROW_COUNT}"
+            )));
+        }
         let (commit_id, to_version) = (cursor.map(|cursor| cursor.commit_id), action.to_version);
         self.query_history(table, |history| {
-            history.read_feed(position, commit_id, to_version).boxed()
+            history.read_feed(position, commit_id, to_version, row_count).boxed()
         })
         .await
     }
@@ -103,6 +109,7 @@ impl History {
         mut position: RowPosition,
         commit_id: Option<CommitId>,
         to_version: Option<u64>,
+        row_count: usize,
     ) -> Result<ChangePage> {
         let (table_id, head_version) = (self.head.table_id, self.head.version);
         let (version, to_version) = (position.0.0, to_version.unwrap_or(head_version));
@@ -133,10 +140,9 @@ impl History {
                 self.first_version - 1
             )));
         }
-        let mut rows =
-            self.read_changes(start, (to_version, u32::MAX), MAX_PAGE_ROW_COUNT + 1).await?;
-        let has_more = rows.len() > MAX_PAGE_ROW_COUNT;
-        rows.truncate(MAX_PAGE_ROW_COUNT);
+        let mut rows = self.read_changes(start, (to_version, u32::MAX), row_count + 1).await?;
+        let has_more = rows.len() > row_count;
+        rows.truncate(row_count);
         position =
             rows.last().filter(|_| has_more).map_or(get_version_end(to_version), |row| row.0);
         let cursor =

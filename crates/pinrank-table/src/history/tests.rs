@@ -52,7 +52,13 @@ async fn read_history(tables: &Tables, ids: Option<Vec<i64>>) -> Result<Writes> 
 
 async fn read_feed(tables: &Tables, from_version: u64) -> Result<Writes> {
     let (table, from_version) = (TABLE.into(), Some(from_version));
-    let mut action = ListChanges { table, from_version, cursor: None, to_version: None };
+    let mut action = ListChanges {
+        table,
+        from_version,
+        cursor: None,
+        to_version: None,
+        page_row_count: Some(2000),
+    };
     let mut writes = Writes::new();
     loop {
         let page = tables.list_changes(TABLE.into(), action.clone()).await?;

@@ -10,8 +10,13 @@ use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 /// Replays the feed, taking values from the model's `versions`. Each change must fit the rows
 /// before it, and the rows after each version must be the model's.
 pub async fn check_feed(cluster: &Cluster, versions: &BTreeMap<u64, Rows>) {
-    let action =
-        ListChanges { table: TABLE.into(), from_version: Some(0), cursor: None, to_version: None };
+    let action = ListChanges {
+        table: TABLE.into(),
+        from_version: Some(0),
+        cursor: None,
+        to_version: None,
+        page_row_count: None,
+    };
     let page = cluster.tables.list_changes(TABLE.into(), action).await.unwrap();
     assert!(!page.has_more);
     let (mut rows, mut groups) = (BTreeMap::new(), page.changes.into_iter().peekable());

@@ -50,6 +50,8 @@ pub enum ClientCommand {
     ListTakedowns(Invocation<takedown::ListTakedownsCommand>),
     /// List the writes of a table or of some IDs, with their times, tokens and reasons.
     History(Invocation<history::HistoryCommand>),
+    /// Print the rows that have changed after a version, in commit order.
+    Changes(Invocation<history::ChangesCommand>),
     /// Take rows down and remove their bytes from every disk and cache.
     Erase(Invocation<erase::EraseCommand>),
     /// List erasures and wait for them.
@@ -111,6 +113,7 @@ impl ClientCommand {
             Self::LiftTakedown(call) => call.command.run(&call.options).await,
             Self::ListTakedowns(call) => call.command.run(&call.options).await,
             Self::History(call) => call.command.run(&call.options).await,
+            Self::Changes(call) => call.command.run(&call.options).await,
             Self::Erase(call) => call.command.run(&call.options).await,
             Self::Erasure(call) => call.command.subcommand.run(&call.options).await,
             Self::Table(call) => call.command.subcommand.run(&call.options).await,

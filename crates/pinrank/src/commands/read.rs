@@ -88,6 +88,12 @@ struct ReadOptions {
     /// Read the version that this lease holds
     #[arg(long, group = "snapshot")]
     lease: Option<LeaseId>,
+    /// Omit the rows whose IDs are barred now, although an older version has them
+    #[arg(long)]
+    exclude_takedowns: bool,
+    /// Apply the bars of this version instead of the latest
+    #[arg(long, value_name = "VERSION", requires = "exclude_takedowns")]
+    takedown_version: Option<u64>,
     /// Skip this many rows
     #[arg(long, value_name = "N", requires = "snapshot")]
     offset: Option<u64>,
@@ -147,6 +153,8 @@ impl From<ReadOptions> for ReadRequest {
             version,
             tag,
             lease,
+            exclude_takedowns,
+            takedown_version,
             offset,
             limit,
             timeout_ms,
@@ -163,6 +171,8 @@ impl From<ReadOptions> for ReadRequest {
             version,
             tag,
             lease,
+            exclude_takedowns,
+            takedown_version,
             offset,
             limit,
             timeout_ms,

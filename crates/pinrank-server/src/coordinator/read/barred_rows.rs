@@ -79,7 +79,7 @@ async fn check_ids(search: &SearchCluster, snapshot: &Snapshot, ids: &[i64]) -> 
         None => Ok(()),
         Some(id) => Err(Error::permission_denied(format!(
             "the read depends on the row with ID {id}, which was taken down after version {}; \
-             exclude the barred IDs in where, or use role admin or a lease from before the takedown",
+             set exclude_takedowns, or use role admin or a lease from before the takedown",
             snapshot.id.version
         ))),
     }

@@ -155,6 +155,7 @@ impl Cursor {
         let (mut cursor_bytes, mut reserved_block_bytes) =
             (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
         let (requested_range, returns_records) = (request.row_range(), request.references);
+        let takedown_version = request.takedown_version;
         let (row_counts, order) = if request.query_count().is_some() {
             let (search, snapshot) = (search.clone(), snapshot.clone());
             let rows =
@@ -165,13 +166,21 @@ impl Cursor {
             (vec![rows.row_count()], RowOrder::Selected(rows))
         };
 
-        let schema = create_schema(&snapshot, &columns, &order, &row_counts, returns_records);
+        let schema = create_schema(
+            &snapshot,
+            &columns,
+            &order,
+            &row_counts,
+            returns_records,
+            takedown_version,
+        );
         let first_column_index = schema.fields().len() - columns.len();
         let blob_columns =
             (first_column_index..).zip(&columns).filter(|(_, column)| is_blob(column));
         let row_count = row_counts.iter().sum();
         let header = ReadHeader {
             snapshot: snapshot.id,
+            takedown_version,
             row_counts,
             range: requested_range.start.min(row_count)..requested_range.end.min(row_count),
             blob_columns: blob_columns.map(|(index, _)| index).collect(),
@@ -359,6 +368,7 @@ fn create_schema(
     order: &RowOrder,
     row_counts: &[u64],
     returns_records: bool,
+    takedown_version: Option<u64>,
 ) -> SchemaRef {
     let mut fields = match order {
         RowOrder::Ranked(_) => [
@@ -377,11 +387,14 @@ fn create_schema(
             false => table_fields[column].clone(),
         }
     }));
-    let metadata = HashMap::from([
+    let mut metadata = HashMap::from([
         ("pinrank.table_id".to_owned(), snapshot.id.table_id.to_string()),
         ("pinrank.version".to_owned(), snapshot.id.version.to_string()),
         ("pinrank.commit_id".to_owned(), snapshot.id.commit_id.to_string()),
         ("pinrank.row_counts".to_owned(), serde_json::json!(row_counts).to_string()),
     ]);
+    metadata.extend(
+        takedown_version.map(|version| ("pinrank.takedown_version".into(), version.to_string())),
+    );
     Arc::new(Schema::new_with_metadata(fields, metadata))
 }

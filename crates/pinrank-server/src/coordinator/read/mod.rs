@@ -4,6 +4,7 @@ mod barred_rows;
 mod catalog_probe;
 mod cursor;
 mod cursors;
+mod excluded_rows;
 mod lease;
 mod opening;
 mod plan;

@@ -49,7 +49,7 @@ impl Coordinator {
     pub(super) async fn start_opening(
         self: &Arc<Self>,
         caller: &Caller,
-        request: ReadRequest,
+        mut request: ReadRequest,
     ) -> Result<(Pin, Opening)> {
         request.validate()?;
         let reservation = self.reserve_memory(caller.token_id, count_request_bytes(&request))?;
@@ -59,6 +59,7 @@ impl Coordinator {
         let mut permit = self.admit_search(caller, &request, row_count).await?;
         reservation.grow_to(Cursor::estimate_bytes(&request))?;
         let may_speculate = permit.is_some()
+            && !request.exclude_takedowns
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let head = may_speculate.then(find_head).flatten();
         let mut pinning = maybe_done(match known_table.as_ref().filter(|_| head.is_some()) {
@@ -91,6 +92,7 @@ impl Coordinator {
             let known_table = (snapshot.id.table_id, Arc::default());
             self.speculations.tables.insert(request.table.clone(), known_table);
         }
+        self.exclude_takedowns(&pin, &mut request, &reservation).boxed().await?;
         // A speculation reads the latest version, which has no barred row.
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let opening = async move {

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::Serialize;
 use serde_json::Value;
 
-pub use self::rows::print_rows;
+pub use self::rows::{print_batches, print_rows};
 use self::text::{TextTable, escape_json, escape_text};
 
 /// The error of a write to a pipe whose reader has exited. It ends the command successfully.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use arrow::array::{Array, ArrayRef, AsArray, LargeStringArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use arrow::json::writer::LineDelimited;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pinrank_client::ResultStream;
 use pinrank_core::{JsonRowWriter, format_values};
@@ -23,19 +23,33 @@ const ENCODER_COUNT: usize = 4;
 /// Prints the rows to standard output, and then their count and version to standard error.
 pub async fn print_rows(stream: ResultStream, is_json: bool) -> Result<()> {
     let (rows, version) = (stream.row_range(), stream.snapshot().version);
-    if is_json {
-        print_json_lines(stream).await?
-    } else {
-        print_table(stream).await?
-    }
-    print_message(format_args!("rows: {}, version: {version}", rows.end - rows.start));
+    let takedowns = stream
+        .takedown_version()
+        .map(|version| format!(", without the takedowns of version {version}"));
+    print_batches(&stream.schema(), stream, is_json).await?;
+    print_message(format_args!(
+        "rows: {}, version: {version}{}",
+        rows.end - rows.start,
+        takedowns.unwrap_or_default()
+    ));
     Ok(())
 }
 
-async fn print_table(mut stream: ResultStream) -> Result<()> {
+/// Prints the rows of `stream` to standard output.
+pub async fn print_batches(
+    schema: &Schema,
+    stream: impl Stream<Item = pinrank_core::Result<RecordBatch>> + Unpin,
+    is_json: bool,
+) -> Result<()> {
+    if is_json { print_json_lines(stream).await } else { print_table(schema, stream).await }
+}
+
+async fn print_table(
+    schema: &Schema,
+    mut stream: impl Stream<Item = pinrank_core::Result<RecordBatch>> + Unpin,
+) -> Result<()> {
     let mut table = TextTable::default();
-    let mut rows =
-        vec![stream.schema().fields().iter().map(|field| field.name().clone()).collect()];
+    let mut rows = vec![schema.fields().iter().map(|field| field.name().clone()).collect()];
     while let Some(batch) = stream.try_next().await? {
         let mut columns: Vec<_> = batch.columns().iter().map(format_cells).try_collect()?;
         rows.extend(
@@ -77,7 +91,9 @@ fn truncate_cell(mut cell: String) -> String {
     cell
 }
 
-async fn print_json_lines(stream: ResultStream) -> Result<()> {
+async fn print_json_lines(
+    stream: impl Stream<Item = pinrank_core::Result<RecordBatch>> + Unpin,
+) -> Result<()> {
     let mut texts =
         stream.map(|batch| spawn_blocking(|| encode_json_lines(batch?))).buffered(ENCODER_COUNT);
     while let Some(text) = texts.try_next().await? {

@@ -1,0 +1,266 @@
+//! The change feed as rows: IDs from the history, and values from ordinary reads of each version.
+
+use std::collections::HashMap;
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, Int64Array, RecordBatch, StringArray, UInt64Array, new_null_array,
+};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema, SchemaRef};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pinrank_core::api::{
+    CURSOR_COLUMN, ChangeGroup, ChangePage, ChangeType, ListChanges, ReadChanges, ReadRequest,
+};
+use pinrank_core::decoded_size::count_null_row_bits;
+use pinrank_core::{Error, Result};
+use pinrank_rpc::Caller;
+use pinrank_table::{SnapshotSelector, TableSelector};
+
+use super::{Coordinator, Reservation};
+
+/// The number of columns before the ID. The last of them is the cursor.
+const FEED_COLUMN_COUNT: usize = 3;
+const MAX_NULL_BATCH_BYTES: u64 = 2 << 20;
+/// Covers one page of IDs, and one batch of nulls.
+const FEED_BYTES: usize = 4 << 20;
+
+pub(crate) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
+
+/// An open feed. Clones share its memory.
+#[derive(Clone)]
+pub(crate) struct ChangeFeed {
+    coordinator: Arc<Coordinator>,
+    caller: Caller,
+    /// Has the table's ID and the last version.
+    request: Arc<ReadChanges>,
+    pub schema: SchemaRef,
+    pub reservation: Reservation,
+}
+
+impl Coordinator {
+    /// Returns the feed that `request` selects, and its first page.
+    pub async fn open_change_feed(
+        self: &Arc<Self>,
+        caller: &Caller,
+        mut request: ReadChanges,
+    ) -> Result<(ChangeFeed, ChangePage)> {
+        caller.check_table(&request.table)?;
+        self.confirm_token(caller).await?;
+        let reservation = self.reserve_memory(caller.token_id, FEED_BYTES)?;
+        let page =
+            self.read_change_page(&request, request.from_version, request.cursor.clone()).await?;
+        (request.table_id, request.to_version) = (Some(page.table_id), Some(page.to_version));
+        // The ID column never changes, so a feed of IDs needs no version that may have expired.
+        let columns = request.columns.clone().unwrap_or_default();
+        let (table, table_id) = (request.table.clone(), request.table_id);
+        let version = request.to_version.filter(|_| !columns.is_empty());
+        let (ids, columns) = (Some(Vec::new()), Some(columns));
+        let read = ReadRequest { table, table_id, version, ids, columns, ..ReadRequest::default() };
+        let schema = create_schema(&self.describe_result(caller, read).await?.schema(), &page)?;
+        let (coordinator, caller, request) = (self.clone(), caller.clone(), Arc::new(request));
+        Ok((ChangeFeed { coordinator, caller, request, schema, reservation }, page))
+    }
+
+    async fn read_change_page(
+        &self,
+        request: &ReadChanges,
+        from_version: Option<u64>,
+        cursor: Option<String>,
+    ) -> Result<ChangePage> {
+        let ReadChanges { ref table, table_id, to_version, page_row_count, .. } = *request;
+        let action =
+            ListChanges { table: table.clone(), from_version, cursor, to_version, page_row_count };
+        self.context.tables.list_changes(TableSelector { name: table, table_id }, action).await
+    }
+}
+
+impl ChangeFeed {
+    /// Streams the rows of `first_page` and of all later pages.
+    pub fn stream_pages(self, first_page: ChangePage) -> BatchStream {
+        let (cursor, feed) = (first_page.has_more.then(|| first_page.cursor.clone()), self.clone());
+        let later_pages = stream::try_unfold(cursor, move |cursor| {
+            let feed = feed.clone();
+            async move {
+                let Some(cursor) = cursor else { return Ok(None) };
+                let page =
+                    feed.coordinator.read_change_page(&feed.request, None, Some(cursor)).await?;
+                let cursor = page.has_more.then(|| page.cursor.clone());
+                Ok::<_, Error>(Some((page, cursor)))
+            }
+        });
+        let pages = stream::iter([Ok(first_page)]).chain(later_pages);
+        pages.map_ok(move |page| self.stream_page(page)).try_flatten().boxed()
+    }
+
+    /// Streams the rows of `page`. The last one has its cursor.
+    pub fn stream_page(&self, page: ChangePage) -> BatchStream {
+        let mut remaining_count: usize = page.changes.iter().map(|group| group.ids.len()).sum();
+        let has_columns = self.schema.fields().len() > FEED_COLUMN_COUNT + 1;
+        let has_values = |group: &ChangeGroup| {
+            has_columns && matches!(group.change_type, ChangeType::Insert | ChangeType::Update)
+        };
+        let runs = page.changes.chunk_by(|left, right| !has_values(left) && !has_values(right));
+        let runs = Vec::from_iter(runs.map(|groups| (has_values(&groups[0]), groups.to_vec())));
+        let feed = self.clone();
+        let batches = stream::iter(runs).then(move |(has_values, mut groups)| {
+            let feed = feed.clone();
+            async move {
+                match has_values {
+                    true => feed.open_values(groups.remove(0)).await,
+                    false => Ok(feed.stream_null_rows(&groups)),
+                }
+            }
+        });
+        let mut add_cursor = move |batch: RecordBatch| {
+            remaining_count -= batch.num_rows();
+            if remaining_count > 0 {
+                return Ok(batch);
+            }
+            let cursors = repeat_n(None, batch.num_rows() - 1).chain([Some(&page.cursor)]);
+            let mut columns = batch.columns().to_vec();
+            columns[FEED_COLUMN_COUNT - 1] = Arc::new(cursors.collect::<StringArray>());
+            Ok(RecordBatch::try_new(batch.schema(), columns)?)
+        };
+        let batches =
+            batches.try_flatten().try_filter(|batch| std::future::ready(batch.num_rows() > 0));
+        batches.map(move |batch| add_cursor(batch?)).boxed()
+    }
+
+    /// Streams the rows of `group` as they are in its version. Those that are barred now, or that a
+    /// later write of that version has removed, have null values.
+    async fn open_values(self, group: ChangeGroup) -> Result<BatchStream> {
+        let (tables, version) = (&self.coordinator.context.tables, group.version);
+        let table = TableSelector { name: &self.request.table, table_id: self.request.table_id };
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Version(version)).await;
+        let pin = pin.map_err(|error| error.with_context("the values of the change feed"))?;
+        // A column that was added later is null.
+        let names =
+            self.schema.fields()[FEED_COLUMN_COUNT..].iter().map(|field| field.name().clone());
+        let columns =
+            names.filter(|name| pin.snapshot().schema.find_column(name).is_ok()).collect();
+        let request = ReadRequest {
+            table: self.request.table.clone(),
+            table_id: self.request.table_id,
+            version: Some(version),
+            ids: Some(group.ids.clone()),
+            columns: Some(columns),
+            exclude_takedowns: true,
+            ..ReadRequest::default()
+        };
+        let (rows, memory) = self.coordinator.open_stream(&self.caller, request, true).await?;
+        let batches =
+            stream::try_unfold(Some((self, rows, memory, group, 0)), |state| async move {
+                let Some((feed, mut rows, memory, mut unread, row_count)) = state else {
+                    return Ok(None);
+                };
+                memory.release_rows(row_count);
+                let Some(batch) = rows.try_next().await? else {
+                    return Ok(Some((feed.stream_null_rows(&[unread]), None)));
+                };
+                let output = feed.insert_null_rows(&batch, &mut unread);
+                let row_count = row_count + batch.num_rows() as u64;
+                Ok::<_, Error>(Some((output, Some((feed, rows, memory, unread, row_count)))))
+            });
+        Ok(batches.try_flatten().boxed())
+    }
+
+    /// Streams `values` with a row of nulls for each ID of `unread` that they skip, and removes those
+    /// IDs. So the order of the rows does not depend on the bars, and a client can resume by count.
+    fn insert_null_rows(&self, values: &RecordBatch, unread: &mut ChangeGroup) -> BatchStream {
+        let (ids, mut parts) = (values.column(0).as_primitive::<Int64Type>().values(), Vec::new());
+        let (mut row_index, mut id_index) = (0, 0);
+        while let Some(&first_id) = ids.get(row_index) {
+            let next_ids = &unread.ids[id_index..];
+            let (skipped, next_ids) =
+                next_ids.split_at(next_ids.partition_point(|&id| id < first_id));
+            parts.push(self.stream_null_rows(&[ChangeGroup { ids: skipped.to_vec(), ..*unread }]));
+            let row_count = ids[row_index..]
+                .iter()
+                .zip(next_ids)
+                .take_while(|(left, right)| left == right)
+                .count();
+            assert!(row_count > 0, "a lookup returns rows in the order of its IDs");
+            let changes = Vec::from_iter(
+                next_ids[..row_count].iter().map(|&id| (unread.version, unread.change_type, id)),
+            );
+            parts.push(
+                stream::iter([
+                    self.create_batch(&changes, Some(&values.slice(row_index, row_count)))
+                ])
+                .boxed(),
+            );
+            (row_index, id_index) = (row_index + row_count, id_index + skipped.len() + row_count);
+        }
+        unread.ids.drain(..id_index);
+        stream::iter(parts).flatten().boxed()
+    }
+
+    fn stream_null_rows(&self, groups: &[ChangeGroup]) -> BatchStream {
+        let changes =
+            Vec::from_iter(groups.iter().flat_map(|group| {
+                group.ids.iter().map(|&id| (group.version, group.change_type, id))
+            }));
+        let row_bytes = count_null_row_bits(self.schema.fields().iter()).div_ceil(8);
+        let (row_count, feed) = (MAX_NULL_BATCH_BYTES.div_ceil(row_bytes) as usize, self.clone());
+        stream::iter(changes)
+            .chunks(row_count)
+            .map(move |changes| feed.create_batch(&changes, None))
+            .boxed()
+    }
+
+    fn create_batch(
+        &self,
+        changes: &[(u64, ChangeType, i64)],
+        values: Option<&RecordBatch>,
+    ) -> Result<RecordBatch> {
+        let mut columns: Vec<ArrayRef> = vec![
+            Arc::new(UInt64Array::from_iter_values(changes.iter().map(|change| change.0))),
+            Arc::new(StringArray::from_iter_values(
+                changes.iter().map(|change| change.1.get_name()),
+            )),
+            new_null_array(&DataType::Utf8, changes.len()),
+            Arc::new(Int64Array::from_iter_values(changes.iter().map(|change| change.2))),
+        ];
+        for field in &self.schema.fields()[FEED_COLUMN_COUNT + 1..] {
+            columns.push(match values.and_then(|values| values.column_by_name(field.name())) {
+                None => new_null_array(field.data_type(), changes.len()),
+                Some(column) if column.data_type() == field.data_type() => column.clone(),
+                Some(_) => return Err(create_type_error(field, changes[0].0)),
+            });
+        }
+        Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
+    }
+}
+
+fn create_type_error(field: &Field, version: u64) -> Error {
+    Error::conflict(format!(
+        "column '{}' had another type in version {version}, before a restore; read the feed up to \
+         that version first",
+        field.name()
+    ))
+}
+
+/// `read_schema` is that of a read of the selected columns, which starts with the ID column.
+fn create_schema(read_schema: &Schema, page: &ChangePage) -> Result<SchemaRef> {
+    let mut fields: Vec<FieldRef> = vec![
+        Field::new("_version", DataType::UInt64, false).into(),
+        Field::new("_change_type", DataType::Utf8, false).into(),
+        Field::new(CURSOR_COLUMN, DataType::Utf8, true).into(),
+    ];
+    for (index, field) in read_schema.fields().iter().enumerate() {
+        if fields[..FEED_COLUMN_COUNT].iter().any(|own| own.name() == field.name()) {
+            return Err(Error::invalid_argument(format!(
+                "column '{}' has the name of a column of the change feed; omit it from columns",
+                field.name()
+            )));
+        }
+        fields.push(Field::clone(field).with_nullable(index > 0).into());
+    }
+    let metadata = HashMap::from([
+        ("pinrank.table_id".to_owned(), page.table_id.to_string()),
+        ("pinrank.version".to_owned(), page.to_version.to_string()),
+    ]);
+    Ok(Arc::new(Schema::new_with_metadata(fields, metadata)))
+}

@@ -1,0 +1,101 @@
+//! `exclude_takedowns`: reads one version without the rows that a later version bars.
+//!
+//! The request is rewritten to exclude those rows by ID, so the result is exact like any other.
+
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use pinrank_core::api::ReadRequest;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Predicate, Result};
+use pinrank_table::{LoadedBlocklist, Pin, RowSource, SnapshotSelector, TableSelector};
+
+use super::cursor::Cursor;
+use crate::coordinator::{Coordinator, Reservation};
+
+/// Every search node parses the list, and keeps it with its filters.
+const MAX_EXCLUDED_ID_COUNT: usize = 200_000;
+
+impl Coordinator {
+    /// If `request` asks for that, sets its `takedown_version` and excludes the rows of `pin` that
+    /// are barred in that version.
+    pub(super) async fn exclude_takedowns(
+        &self,
+        pin: &Pin,
+        request: &mut ReadRequest,
+        reservation: &Reservation,
+    ) -> Result<()> {
+        if !request.exclude_takedowns {
+            return Ok(());
+        }
+        let (tables, snapshot) = (&self.context.tables, pin.snapshot());
+        let table = TableSelector::with_id(pin.table_name(), snapshot.id.table_id);
+        let selector =
+            request.takedown_version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
+        let later_pin = tables.pin_selected_table(table, selector).await;
+        let later_pin = later_pin.map_err(|error| error.with_context("takedown_version"))?;
+        let (version, later) = (snapshot.id.version, later_pin.snapshot());
+        if later.id.version < version {
+            return Err(Error::invalid_argument(format!(
+                "takedown_version is {}, but the read is of the later version {version}",
+                later.id.version
+            )));
+        }
+        request.takedown_version = Some(later.id.version);
+        // The snapshot has no row of an earlier takedown.
+        if later.blocklist.last_version <= version {
+            return Ok(());
+        }
+        let (blocklist, versions) =
+            (tables.load_blocklist(&later.blocklist).await?, version + 1..=later.id.version);
+        if let Some(ids) = request.ids.take() {
+            request.ids = Some(select_unbarred_ids(blocklist, versions, ids).await?);
+            return Ok(());
+        }
+        let ids = list_barred_ids(blocklist, versions).await?;
+        if ids.len() > MAX_EXCLUDED_ID_COUNT {
+            return Err(Error::invalid_argument(format!(
+                "exclude_takedowns: more than {MAX_EXCLUDED_ID_COUNT} IDs were taken down after version \
+                 {version}; read a later version, or select rows with ids"
+            )));
+        }
+        let rows = self.search.find_ids(snapshot, &[], &ids).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let name = snapshot.schema.arrow_schema().field(snapshot.schema.id_column()).name();
+        let ids = rows.iter().map(|&(id, _)| id).sorted_unstable().join(",");
+        let mut filter = format!("\"{}\" NOT IN ({ids})", name.replace('"', "\"\""));
+        if let Some(own_filter) = &request.filter {
+            // A complete expression cannot close the parenthesis, and a line ends its last comment.
+            Predicate::parse(own_filter, &snapshot.schema)?;
+            filter += &format!(" AND ({own_filter}\n)");
+        }
+        request.filter = Some(filter);
+        reservation.grow_to(Cursor::estimate_bytes(request))
+    }
+}
+
+async fn select_unbarred_ids(
+    blocklist: LoadedBlocklist,
+    versions: RangeInclusive<u64>,
+    mut ids: Vec<i64>,
+) -> Result<Vec<i64>> {
+    run_blocking(move || {
+        ids.retain(|&id| !blocklist.is_barred_by(id, &versions));
+        Ok(ids)
+    })
+    .await
+}
+
+/// Returns the ascending IDs that `versions` barred, or more than [`MAX_EXCLUDED_ID_COUNT`] of them.
+async fn list_barred_ids(
+    blocklist: LoadedBlocklist,
+    versions: RangeInclusive<u64>,
+) -> Result<Vec<i64>> {
+    run_blocking(move || {
+        let ids = blocklist.iter_barred_ids(&versions, 0).map(|(id, _)| id);
+        Ok(ids.take(MAX_EXCLUDED_ID_COUNT + 1).sorted_unstable().dedup().collect())
+    })
+    .await
+}
