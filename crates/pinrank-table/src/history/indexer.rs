@@ -11,6 +11,7 @@ use pinrank_catalog::{
 };
 use pinrank_core::api::ChangeType;
 use pinrank_core::{Error, FileRef, Result, TableId};
+use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Entry, Key, WriteDetails, WritePosition};
@@ -179,7 +180,7 @@ impl Indexer<'_> {
         let entries = sort_entries(std::mem::take(&mut self.entries)).await?;
         let writer = PartWriter::default().append_entries(entries).await?;
         let entry_count = writer.entry_count;
-        let (part, upload) = writer.finish(storage).await?;
+        let (part, upload) = writer.finish(storage, UploadKind::Metadata).await?;
         let run = Run { entry_count, last_version, parts: vec![part], merge: None };
         let end_key = keys.record_key(self.progress.version) + "\0";
         let mut operations = storage.create_tombstones(&std::mem::take(&mut self.files));

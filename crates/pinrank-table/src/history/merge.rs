@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_record};
 use pinrank_core::{Error, Result, TableId};
+use pinrank_storage::UploadKind;
 
 use super::entry::Key;
 use super::run::{KeyRanges, MergeState, PartWriter, Run, merge_streams};
@@ -87,7 +88,8 @@ impl Tables {
         }
         drop(batches);
         output.entry_count += writer.entry_count;
-        let (part, upload) = writer.finish(self.storage()).await?;
+        // No collection waits for a merge, so it must not use the reserve of a full disk.
+        let (part, upload) = writer.finish(self.storage(), UploadKind::Insert).await?;
         output.parts.push(part);
 
         let mut compares = Vec::from_iter(input_keys.iter().map(Compare::present));

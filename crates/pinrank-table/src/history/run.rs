@@ -188,7 +188,11 @@ impl PartWriter {
     }
 
     /// Stores the part, which must have an entry.
-    pub async fn finish(mut self, storage: &Storage) -> Result<(Part, PayloadUpload)> {
+    pub async fn finish(
+        mut self,
+        storage: &Storage,
+        kind: UploadKind,
+    ) -> Result<(Part, PayloadUpload)> {
         let entries = std::mem::take(&mut self.unwritten);
         if !entries.is_empty() {
             self.append_block(&entries)?;
@@ -198,7 +202,7 @@ impl PartWriter {
         let (contents, upload) = if bytes.len() <= MAX_INLINE_PART_BYTES {
             (Contents::Inline(bytes), None)
         } else {
-            let upload = storage.begin_upload().await?.with_kind(UploadKind::Metadata);
+            let upload = storage.begin_upload().await?.with_kind(kind);
             (Contents::File(upload.write_file(bytes).await?), Some(upload))
         };
         Ok((Part { first_key, index, contents }, PayloadUpload(upload)))
