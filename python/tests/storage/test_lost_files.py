@@ -129,6 +129,7 @@ def test_rows_of_a_lost_pack_are_listed_and_discarded(cluster):
         assert len(table.get([1500], columns=["caption"]).to_arrow()) == 1
         exported_rows = cluster.discard_lost_rows(listing["row_count"])
     assert set(range(1000)) - load.taken_down_ids <= set(get_ids(exported_rows)) <= set(range(1000))
+    assert [write["operation"] for write in table.history([1500])][1:] == ["discard_lost_rows"]
     table.upsert(ROWS[1000:])
     load.assert_table_complete()
 
@@ -150,6 +151,8 @@ def test_searches_fail_at_once_until_a_lost_segment_is_discarded(cluster):
     exported_rows = cluster.discard_lost_rows(listing["row_count"])
     assert exported_rows["image"].to_pylist() == ROWS[:1000]["image"].to_pylist()
     assert len(table.search(QUERIES[0], k=5000).to_arrow()) == 1000
+    with pytest.raises(pinrank.SnapshotExpiredError, match="lost files"):
+        table.changes(listing["version"])
 
 
 def test_rows_of_a_lost_patch_do_not_return_to_their_older_values(cluster):

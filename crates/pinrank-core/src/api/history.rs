@@ -66,7 +66,7 @@ pub struct WriteInfo {
 pub struct HistoryPage {
     /// The table's ID.
     pub table_id: TableId,
-    /// Every write from this version on is recorded. It is 1 unless an earlier release wrote the table.
+    /// Every write from this version on is recorded. It is 1, except after an upgrade or lost files.
     pub first_version: u64,
     /// In commit order. A write with many IDs can span several pages.
     pub writes: Vec<WriteInfo>,

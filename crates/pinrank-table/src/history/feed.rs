@@ -13,7 +13,7 @@ use crate::{TableSelector, Tables};
 
 /// With one group for each, they stay below the 4 MiB that gRPC clients accept by default.
 const MAX_PAGE_ROW_COUNT: usize = 32_768;
-/// Stands for version 0, and for the last version that an earlier release wrote.
+/// Stands for version 0, and for a version without a record.
 const UNKNOWN_COMMIT_ID: CommitId = CommitId([0; 16]);
 
 /// The last row that a consumer has, and the commit of its version.
@@ -135,8 +135,8 @@ impl History {
         let start = get_successor(position);
         if start.0.0 < self.first_version {
             return Err(Error::snapshot_expired(format!(
-                "an earlier release recorded no changes of table {table_id}; from_version must be \
-                 at least {}",
+                "the history of table {table_id} is incomplete through version {}, because of an upgrade \
+                 or of lost files; copy the table again",
                 self.first_version - 1
             )));
         }

@@ -10,7 +10,7 @@ use pinrank_catalog::{
     Compare, KeyRange, KeyValue, Operation, RangeQuery, Revision, Transaction, encode_record,
 };
 use pinrank_core::api::ChangeType;
-use pinrank_core::{Error, FileRef, Result, TableId};
+use pinrank_core::{Error, ErrorCode, FileRef, Result, TableId};
 use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use super::record::{CommitRecord, RowName, WriteRecord};
 use super::run::{PartWriter, Run, sort_entries};
 use crate::commit::SliceReader;
 use crate::keys::{TableKeys, parse_key_suffix};
-use crate::{RowAddress, Tables};
+use crate::{RowAddress, Snapshot, Tables};
 
 /// The number of records in one catalog read: at most 16 MiB.
 const PAGE_RECORD_COUNT: usize = 256;
@@ -29,7 +29,7 @@ const MAX_STEP_ROW_COUNT: usize = if cfg!(test) { 1000 } else { 1 << 18 };
 /// What the runs contain.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// The last version before `version` that has no record, or 0.
+    /// The last version that had no record, or whose entries are partly lost; or 0.
     pub unrecorded_version: u64,
     /// The last version that is indexed completely.
     pub version: u64,
@@ -45,11 +45,32 @@ impl Progress {
         let Some(entry) = entry else { return Ok(Self::default()) };
         Ok(Self { revision: entry.mod_revision, ..entry.decode_record()? })
     }
+
+    pub fn compare_revision(self, keys: TableKeys) -> Compare {
+        Compare::mod_revision(keys.progress_key(), self.revision)
+    }
+}
+
+/// What becomes of a record that needs a file which is `DATA_CORRUPTED`.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LossPolicy {
+    Fail,
+    /// Only an admin decides that the file will not return.
+    Skip,
 }
 
 impl Tables {
     /// Returns once no version up to `last_version` has a record.
     pub(crate) async fn index_history(&self, table_id: TableId, last_version: u64) -> Result<()> {
+        self.index_records(table_id, last_version, LossPolicy::Fail).await
+    }
+
+    pub(super) async fn index_records(
+        &self,
+        table_id: TableId,
+        last_version: u64,
+        loss_policy: LossPolicy,
+    ) -> Result<()> {
         let (keys, mut failed_attempt) = (TableKeys(table_id), None);
         let lock = self.inner.histories.indexer_locks.get_with(table_id, Arc::default);
         let range = KeyRange::new(keys.record_prefix(), keys.record_key(last_version) + "\0");
@@ -75,9 +96,15 @@ impl Tables {
                 self.open_log(table_id).read_state().await?;
                 return outcome;
             }
-            let mut indexer =
-                Indexer { tables: self, keys, progress, entries: Vec::new(), files: Vec::new() };
-            if let Err(error) = Box::pin(indexer.index_records(&result.reads[1].entries)).await {
+            let mut indexer = Indexer {
+                tables: self,
+                keys,
+                loss_policy,
+                progress,
+                entries: Vec::new(),
+                files: Vec::new(),
+            };
+            if let Err(error) = Box::pin(indexer.index_page(&result.reads[1].entries)).await {
                 let error = error.with_context("cannot index the history");
                 failed_attempt = Some((indexer.progress.revision, Err(error)));
             }
@@ -88,6 +115,7 @@ impl Tables {
 struct Indexer<'a> {
     tables: &'a Tables,
     keys: TableKeys,
+    loss_policy: LossPolicy,
     /// The progress after the next step, with the revision of the previous one.
     progress: Progress,
     /// The entries of the next step.
@@ -97,7 +125,7 @@ struct Indexer<'a> {
 }
 
 impl Indexer<'_> {
-    async fn index_records(&mut self, records: &[KeyValue]) -> Result<()> {
+    async fn index_page(&mut self, records: &[KeyValue]) -> Result<()> {
         for entry in records {
             self.index_record(parse_key_suffix(&entry.key)?, entry.decode_record()?).await?;
         }
@@ -105,7 +133,11 @@ impl Indexer<'_> {
     }
 
     async fn index_record(&mut self, version: u64, record: CommitRecord) -> Result<()> {
-        let writes = record.writes.read(self.tables.storage()).await?;
+        if version != self.progress.version + 1 {
+            self.progress.unrecorded_version = self.progress.unrecorded_version.max(version - 1);
+        }
+        let writes = record.writes.read(self.tables.storage()).await;
+        let writes = self.apply_loss_policy(version, writes)?;
         let mut rows =
             iter_rows(version, &writes).skip(self.progress.row_count as usize).peekable();
         while rows.peek().is_some() {
@@ -126,9 +158,6 @@ impl Indexer<'_> {
             self.entries.push(Entry { key, details: Some(details.into()) });
         }
         self.files.extend(record.writes.get_file());
-        if version != self.progress.version + 1 {
-            self.progress.unrecorded_version = version - 1;
-        }
         (self.progress.version, self.progress.row_count) = (version, 0);
         Ok(())
     }
@@ -142,21 +171,24 @@ impl Indexer<'_> {
             }
         }
         // Only a segment that the commit removed is read from the previous version.
-        for version in [version, version - 1] {
+        for read_version in [version, version - 1] {
             if addressed_rows.is_empty() {
                 return Ok(());
             }
-            let snapshot = self.tables.open_cache(self.keys.0).await?.get_version(version).await?;
+            let snapshot =
+                self.tables.open_cache(self.keys.0).await?.get_version(read_version).await?;
             let is_present =
                 |row: &mut (_, _, RowAddress)| snapshot.find_segment(row.2.segment).is_some();
             let rows = Vec::from_iter(addressed_rows.extract_if(.., is_present));
-            let addresses = Vec::from_iter(rows.iter().map(|row| row.2));
-            let (columns, mut rows) = ([snapshot.schema.id_column()], rows.into_iter());
-            let mut reader =
-                SliceReader::new(self.tables.get_row_source(), &snapshot, &addresses, &columns);
-            while let Some(batch) = reader.read_slice().await? {
-                let ids = batch.column(0).as_primitive::<Int64Type>().values();
-                for (&id, (write, change_type, _)) in ids.iter().zip(&mut rows) {
+            // One lost segment must not hide the IDs of the others.
+            let loss_policy = self.loss_policy;
+            for rows in rows.chunk_by(|left, right| {
+                loss_policy == LossPolicy::Fail || left.2.segment == right.2.segment
+            }) {
+                let ids = self.read_ids(&snapshot, rows.iter().map(|row| row.2).collect()).await;
+                for (id, &(write, change_type, _)) in
+                    self.apply_loss_policy(version, ids)?.into_iter().zip(rows)
+                {
                     self.add_row(write, change_type, id);
                 }
             }
@@ -167,6 +199,30 @@ impl Indexer<'_> {
                 address.segment
             )))
         })
+    }
+
+    async fn read_ids(&self, snapshot: &Snapshot, addresses: Vec<RowAddress>) -> Result<Vec<i64>> {
+        let (columns, mut ids) = ([snapshot.schema.id_column()], Vec::new());
+        let mut reader =
+            SliceReader::new(self.tables.get_row_source(), snapshot, &addresses, &columns);
+        while let Some(batch) = reader.read_slice().await? {
+            ids.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
+        }
+        Ok(ids)
+    }
+
+    fn apply_loss_policy<T>(&mut self, version: u64, outcome: Result<Vec<T>>) -> Result<Vec<T>> {
+        match outcome {
+            Err(error)
+                if error.code == ErrorCode::DataCorrupted
+                    && self.loss_policy == LossPolicy::Skip =>
+            {
+                tracing::warn!(%error, version, "the history lacks lost rows");
+                self.progress.unrecorded_version = self.progress.unrecorded_version.max(version);
+                Ok(Vec::new())
+            }
+            outcome => outcome,
+        }
     }
 
     fn add_row(&mut self, write: WritePosition, change_type: ChangeType, id: i64) {
@@ -181,7 +237,7 @@ impl Indexer<'_> {
         let writer = PartWriter::default().append_entries(entries).await?;
         let entry_count = writer.entry_count;
         let (part, upload) = writer.finish(storage, UploadKind::Metadata).await?;
-        let run = Run { entry_count, last_version, parts: vec![part], merge: None };
+        let run = Run { entry_count, last_version, parts: Vec::from_iter(part), merge: None };
         let end_key = keys.record_key(self.progress.version) + "\0";
         let mut operations = storage.create_tombstones(&std::mem::take(&mut self.files));
         operations.extend([
@@ -189,10 +245,7 @@ impl Indexer<'_> {
             Operation::put(keys.progress_key(), encode_record(&self.progress)),
             Operation::Delete(KeyRange::new(keys.record_prefix(), end_key)),
         ]);
-        let compares = [
-            Compare::mod_revision(keys.progress_key(), self.progress.revision),
-            keys.compare_not_dropped(),
-        ];
+        let compares = [self.progress.compare_revision(keys), keys.compare_not_dropped()];
         let transaction = Transaction::new(compares, operations);
         let revision = self.tables.commit_history_step(transaction, upload).await?;
         self.progress.revision = revision.ok_or_else(|| {

@@ -90,7 +90,7 @@ impl Tables {
         output.entry_count += writer.entry_count;
         // No collection waits for a merge, so it must not use the reserve of a full disk.
         let (part, upload) = writer.finish(self.storage(), UploadKind::Insert).await?;
-        output.parts.push(part);
+        output.parts.extend(part);
 
         let mut compares = Vec::from_iter(input_keys.iter().map(Compare::present));
         compares.extend([Compare::mod_revision(&merge_key, revision), keys.compare_not_dropped()]);

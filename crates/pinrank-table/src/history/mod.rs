@@ -11,6 +11,7 @@
 mod entry;
 mod feed;
 mod indexer;
+mod loss;
 mod merge;
 mod query;
 mod record;

@@ -115,12 +115,12 @@ impl Tables {
                 async move { Ok((version.await?, table_id, first_version)) }.boxed()
             })
             .await?;
-        let Some(version) = version.filter(|&version| version >= first_version) else {
+        let Some(version) = version.filter(|&version| version + 1 >= first_version) else {
             return Err(match first_version {
                 1 => Error::not_found(format!("table '{name}' was created after as_of {text}")),
                 _ => Error::snapshot_expired(format!(
                     "as_of {text} precedes the history of table '{name}', which starts at version \
-                     {first_version} because an earlier release wrote the table; select a version"
+                     {first_version} because of an upgrade or of lost files; select a version"
                 )),
             });
         };
@@ -218,6 +218,8 @@ impl History {
             changes.into_iter().map(|change| change.0).filter(|&row| is_in_page(row)).peekable();
         writes.retain_mut(|write| {
             let position = get_position(write);
+            // The entry of a write may have been in a lost file.
+            while rows.next_if(|row| row.0 < position).is_some() {}
             write.ids.extend(std::iter::from_fn(|| Some(rows.next_if(|row| row.0 == position)?.1)));
             write.operation != COMPACTION_OPERATION
                 && (!write.ids.is_empty() || is_in_page((position, i64::MAX)))

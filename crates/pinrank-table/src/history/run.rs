@@ -17,7 +17,7 @@ use crate::log::PayloadUpload;
 /// About 8 KiB, which is what the lookup of one ID reads from each run.
 const BLOCK_ENTRY_COUNT: usize = 1024;
 /// A part of at most this size is stored in the catalog.
-const MAX_INLINE_PART_BYTES: usize = 32 << 10;
+const MAX_INLINE_PART_BYTES: usize = if cfg!(test) { 4 << 10 } else { 32 << 10 };
 const BLOCKS_PER_READ: usize = 16;
 const CONCURRENT_READ_COUNT: usize = 4;
 
@@ -67,10 +67,7 @@ struct Extent {
 
 impl Run {
     pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
-        self.parts.iter().filter_map(|part| match part.contents {
-            Contents::Inline(_) => None,
-            Contents::File(file) => Some(file),
-        })
+        self.parts.iter().filter_map(Part::get_file)
     }
 
     /// Streams the entries in `ranges`. It reads only the blocks that can have one.
@@ -107,6 +104,13 @@ impl Run {
 }
 
 impl Part {
+    pub fn get_file(&self) -> Option<FileRef> {
+        match self.contents {
+            Contents::Inline(_) => None,
+            Contents::File(file) => Some(file),
+        }
+    }
+
     async fn read_extents(&self, storage: &Storage, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let file = match &self.contents {
             Contents::File(file) => file,
@@ -187,17 +191,20 @@ impl PartWriter {
         self.bytes.len()
     }
 
-    /// Stores the part, which must have an entry.
+    /// Stores the part, unless it has no entry.
     pub async fn finish(
         mut self,
         storage: &Storage,
         kind: UploadKind,
-    ) -> Result<(Part, PayloadUpload)> {
+    ) -> Result<(Option<Part>, PayloadUpload)> {
         let entries = std::mem::take(&mut self.unwritten);
         if !entries.is_empty() {
             self.append_block(&entries)?;
         }
-        let (first_key, index) = (self.index[0].0, compress_record(&self.index)?);
+        let Some(&(first_key, _)) = self.index.first() else {
+            return Ok((None, PayloadUpload(None)));
+        };
+        let index = compress_record(&self.index)?;
         let (index, bytes) = (self.append_bytes(&index), Bytes::from(self.bytes));
         let (contents, upload) = if bytes.len() <= MAX_INLINE_PART_BYTES {
             (Contents::Inline(bytes), None)
@@ -205,7 +212,7 @@ impl PartWriter {
             let upload = storage.begin_upload().await?.with_kind(kind);
             (Contents::File(upload.write_file(bytes).await?), Some(upload))
         };
-        Ok((Part { first_key, index, contents }, PayloadUpload(upload)))
+        Ok((Some(Part { first_key, index, contents }), PayloadUpload(upload)))
     }
 
     fn append_block(&mut self, entries: &[Entry]) -> Result<()> {

@@ -145,6 +145,28 @@ async fn feed_refuses_the_versions_before_a_commit_without_a_record() -> Result<
 }
 
 #[tokio::test(start_paused = true)]
+async fn history_continues_without_its_lost_files() -> Result<()> {
+    let (tables, mut rng) = (Cluster::start(HEAD_ONLY).await?.node, StdRng::seed_from_u64(0));
+    let table_id = tables.read_head(TABLE).await?.table_id;
+    commit_takedown(&tables, &[1], true).await?;
+    tables.index_history(table_id, 2).await?;
+    for _ in 0..8 {
+        let ids = Vec::from_iter((0..900).map(|_| rng.random::<i64>()));
+        tables.index_history(table_id, commit_takedown(&tables, &ids, true).await?).await?;
+    }
+    while tables.merge_history(table_id).await? {}
+    let version = commit_takedown(&tables, &[2], true).await?;
+    let files = tables.list_history_files(table_id).await?;
+    tables.discard_lost_history(table_id, &[files[0].id].into()).await?;
+
+    assert_eq!(tables.list_history_files(table_id).await?, files[1..]);
+    assert_eq!(read_feed(&tables, version - 2).await.unwrap_err().code, ErrorCode::SnapshotExpired);
+    assert_eq!(read_feed(&tables, version - 1).await?, [(version, vec![2])].into());
+    assert_eq!(read_history(&tables, None).await?, [(2, vec![1]), (version, vec![2])].into());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn cluster_with_an_unfinalized_upgrade_has_no_history() -> Result<()> {
     let cluster =
         Cluster::open(pinrank_catalog::Catalog::in_memory_at(FormatLevel::RELEASE_0_2)).await?;

@@ -183,7 +183,7 @@ pub(super) fn list_own_files(entry: &SegmentEntry) -> impl Iterator<Item = FileR
 }
 
 /// Returns the lost ones of `files`. Fails if one that was on a destroyed disk may be on an offline one.
-async fn find_lost_files(
+pub(super) async fn find_lost_files(
     storage: &Storage,
     damaged_groups: &HashSet<GroupId>,
     mut files: HashMap<FileId, GroupId>,

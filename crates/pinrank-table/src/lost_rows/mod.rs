@@ -15,7 +15,7 @@ use pinrank_core::api::{DiscardedRows, LostRowList};
 use pinrank_core::{Error, FileId, Result};
 
 pub(crate) use self::discard::RowDiscard;
-use self::inspection::LossInspection;
+use self::inspection::{LossInspection, find_lost_files};
 pub(crate) use self::rescue::{has_stranded_file, list_source_packs};
 use crate::commit::Mutation;
 use crate::{SnapshotSelector, TableSelector, TableWriter};
@@ -69,8 +69,8 @@ impl TableWriter {
             .catalog()
             .require_format_level(FormatLevel::RELEASE_0_3, "discard_lost_rows")
             .await?;
-        let table =
-            TableSelector::with_id(table.name, tables.read_selected_head(table).await?.table_id);
+        let table_id = tables.read_selected_head(table).await?.table_id;
+        let table = TableSelector::with_id(table.name, table_id);
         let mut row_count = 0;
         for _ in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
@@ -83,6 +83,11 @@ impl TableWriter {
             }
             discard.discards_index = inspection.is_index_lost;
             if segment_ids.is_empty() && !inspection.is_key_lost && !inspection.is_index_lost {
+                let files = tables.list_history_files(table_id).await?;
+                let files = files.iter().map(|file| (file.id, file.group)).collect();
+                let groups = tables.storage().list_damaged_groups().await?;
+                let lost_files = find_lost_files(tables.storage(), &groups, files).await?;
+                tables.discard_lost_history(table_id, &lost_files).await?;
                 return Ok(DiscardedRows { version: pin.snapshot().id.version, row_count });
             }
             let lost_count = row_count + discard.count_rows();

@@ -91,7 +91,7 @@ impl HistoryCommand {
         }
         if first_version > 1 {
             print_message(format_args!(
-                "an earlier release recorded no writes before version {first_version}"
+                "the history is incomplete before version {first_version}, because of an upgrade or of lost files"
             ));
         }
         Ok(())

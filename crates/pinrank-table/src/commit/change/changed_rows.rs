@@ -44,7 +44,9 @@ impl Change {
             Mutation::LiftTakedown { .. } => {
                 rows.add_ids(ChangeType::LiftTakedown, self.barred.ids.iter().copied())
             }
-            Mutation::Restore { .. } => rows = ChangedRows::from_difference(before, after),
+            Mutation::Restore { .. } | Mutation::DiscardLostRows(_) => {
+                rows = ChangedRows::from_difference(before, after)
+            }
             _ => {}
         }
         let (operation, token_id) = (operation.to_owned(), self.request.token_id);
