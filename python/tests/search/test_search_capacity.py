@@ -247,12 +247,19 @@ def full_disk_table(client, tmp_path):
     return create_caption_table(client)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="rows count only after a failed move"
-)
 def test_upsert_that_fits_only_without_the_rows_in_memory_is_refused(full_disk_table):
     with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
         full_disk_table.upsert(generate_rows(26_000, 15_000))
+    assert full_disk_table.upsert(generate_rows(26_000, 5000)).row_count == 5000
+
+
+def test_table_that_exceeds_memory_and_disk_space_is_not_created(client, tmp_path):
+    [directory] = tmp_path.rglob("search")
+    directory.rmdir()
+    with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):
+        client.create_table("photos", generate_rows(0, 60_000), vector_column="embedding")
+    assert client.list_tables() == []
+    assert get_search_status(client)["memory_bytes"] == 0
 
 
 class RefusedMergeError(Exception):

@@ -22,7 +22,9 @@ pub(crate) const FILTER_BYTES_PER_ROW: usize = 16;
 /// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
 const ROW_OVERHEAD_BYTES: usize = 8 + ID_INDEX_BYTES_PER_ROW + 4 + FILTER_BYTES_PER_ROW;
 /// A write fills a node up to this. The rest is for writes that are not checked.
-const MAX_FILLED_PERCENT: usize = 95;
+pub(crate) const MAX_FILLED_PERCENT: usize = 95;
+pub(crate) const FULL_DISK_CAUSE: &str = "its disk is full, so whole rows must fit; free disk space, add \
+     search nodes, or declare large columns such as images as blobs";
 
 /// Asks a search node for its [`Capacity`] for a table, and reserves its memory for `added`.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +38,7 @@ impl Request for GetCapacity {
     type Response = CapacityReply;
 }
 
-/// Ends the reservations of these segments.
+/// Ends the reservations of these segments, whose write was refused.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReleaseSegments(pub Vec<FileId>);
 
@@ -109,11 +111,7 @@ impl Capacity {
                 schema.dimension(),
                 estimate_row_bytes(schema)
             ),
-            false => {
-                "its disk is full, so whole rows must fit; free disk space, add search nodes, or \
-                      declare large columns such as images as blobs"
-                    .to_owned()
-            }
+            false => FULL_DISK_CAUSE.to_owned(),
         };
         Err(Error::invalid_argument(format!(
             "the write was refused, because search node {address} would need {required_bytes} bytes \

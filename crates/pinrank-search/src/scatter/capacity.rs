@@ -1,6 +1,7 @@
-//! Decides whether the search nodes have the memory for a write.
+//! Reserves the memory for a write's scan codes before it is preloaded, and checks its patch values.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,7 +11,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use super::SearchCluster;
-use super::remote_node::Availability;
+use super::remote_node::{Availability, RemoteNode};
 use super::routes::Routes;
 use crate::placement::{Assignment, Group};
 use crate::protocol::capacity::RESERVATION_TTL;
@@ -126,11 +127,8 @@ impl SearchCluster {
             Ok(!checks.iter().any(|check| check.is_contended && check.refusal.is_none()))
         });
         if outcome != Ok(true) {
-            let request = ReleaseSegments(table.added.iter().map(|item| item.file.id).collect());
             let nodes = routes.nodes.iter().filter(|node| answers.contains_key(&node.id));
-            let calls =
-                nodes.map(|node| node.rpc_client.call(&node.address, &request, CAPACITY_TIMEOUT));
-            join_all(calls).await;
+            release_segments(nodes, table.added).await;
         }
         outcome
     }
@@ -168,12 +166,7 @@ impl SearchCluster {
                 let check_table = |capacity: Capacity| {
                     capacity.check_table(&address, schema, required_bytes, receives_rows)
                 };
-                let mut outcome = check_table(capacity);
-                if let Some(answer) = answer.filter(|_| receives_rows) {
-                    let previous = list_owned_segments(group, node_id, retained);
-                    outcome =
-                        table.check_growth(&address, answer, &previous, &segments).and(outcome);
-                }
+                let outcome = check_table(capacity);
                 check.is_contended |= receives_rows
                     && answer
                         .is_some_and(|answer| check_table(answer.subtract_reservations()).is_err());
@@ -232,6 +225,16 @@ impl SearchCluster {
         }));
         answers.await.into_iter().flatten().collect()
     }
+}
+
+/// Has `nodes` free what they have reserved and loaded for the `segments` of a refused write.
+pub(super) async fn release_segments(
+    nodes: impl Iterator<Item = &Arc<RemoteNode>>,
+    segments: &[SegmentRef],
+) {
+    let request = ReleaseSegments(segments.iter().map(|segment| segment.file.id).collect());
+    join_all(nodes.map(|node| node.rpc_client.call(&node.address, &request, CAPACITY_TIMEOUT)))
+        .await;
 }
 
 fn list_owned_segments(group: &Group, node_id: NodeId, segments: &[SegmentRef]) -> Vec<SegmentRef> {

@@ -1,5 +1,5 @@
 //! Has search nodes load the files of a version before it is published. If that fails, queries load
-//! them on demand.
+//! them on demand, unless the nodes have refused new rows for lack of space.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
-use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::continue_request;
 use pinrank_table::{PatchedTable, Preloader, Readiness, SegmentRef, ShardId, Snapshot};
@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::SearchCluster;
+use super::capacity::release_segments;
 use super::routes::Routes;
 use crate::protocol::LoadPriority;
 use crate::protocol::{PreloadPatchFiles, PreloadSegments};
@@ -70,12 +71,13 @@ impl Preloader for SearchCluster {
         schema: &Arc<TableSchema>,
         added: &[SegmentRef],
         readiness: Readiness,
-    ) {
+    ) -> Result<()> {
         let load_priority = match readiness {
             Readiness::OneReplica => LoadPriority::NewRows,
             Readiness::AllReplicas => LoadPriority::Background,
         };
-        let (mut requested, start_time) = (HashSet::new(), Instant::now());
+        let (mut requested, mut loaded, start_time) =
+            (HashSet::new(), HashSet::new(), Instant::now());
         // A shard can get another owner during a long load.
         while let Ok(routes) = self.state.routes.get_routes() {
             let loads = (added.iter())
@@ -86,9 +88,10 @@ impl Preloader for SearchCluster {
                     requested.insert((routes.nodes[*owner].id, segment.file.id))
                 })
                 .collect_vec();
-            let mut unloaded = HashSet::<_>::from_iter(loads.iter().map(|(_, segment)| *segment));
+            let attempted = HashSet::<_>::from_iter(loads.iter().map(|(_, segment)| *segment));
+            let mut unloaded = attempted.clone();
             if unloaded.is_empty() {
-                return;
+                break;
             }
             let create_request = |segments: Vec<SegmentRef>| {
                 let shards = segments.iter().map(|segment| segment.shard).collect();
@@ -101,24 +104,36 @@ impl Preloader for SearchCluster {
                 }
             };
             let mut calls = start_preloads(&routes, loads, create_request);
+            let mut failures = Vec::new();
             let first_loads = async {
                 while !unloaded.is_empty()
                     && let Some(outcome) = calls.next().await
                 {
-                    for segment in outcome.iter().flatten().flat_map(|request| &request.segments) {
-                        unloaded.remove(segment);
+                    let Ok((request, outcome)) = outcome else { continue };
+                    match outcome {
+                        Ok(()) => {
+                            request.segments.iter().for_each(|item| _ = unloaded.remove(item))
+                        }
+                        Err(error) => failures.push((request.segments, error)),
                     }
                 }
             };
             if readiness == Readiness::OneReplica {
                 first_loads.await;
+                loaded.extend(attempted.difference(&unloaded).copied());
+                failures.retain(|(segments, _)| !segments.iter().all(|item| loaded.contains(item)));
+                if let Some(error) = find_refusal(failures.iter().map(|(_, error)| error)) {
+                    release_segments(routes.nodes.iter(), added).await;
+                    return Err(error);
+                }
             } else if timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await.is_err()
                 || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
             {
                 tracing::warn!(%table_id, "a search node is too slow to load a compacted segment");
-                return;
+                break;
             }
         }
+        Ok(())
     }
 
     async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
@@ -137,19 +152,33 @@ impl Preloader for SearchCluster {
     }
 }
 
+/// Returns the error of a write whose segments no node has loaded for these `errors`, if one of them is a
+/// lack of space. It is final only if all are.
+fn find_refusal<'a>(errors: impl Iterator<Item = &'a Error>) -> Option<Error> {
+    let (refusals, others): (Vec<_>, Vec<_>) =
+        errors.partition(|error| error.code == ErrorCode::InvalidArgument);
+    let message = format!("the write was refused by {}", refusals.first()?.message);
+    Some(match others.first() {
+        None => Error::invalid_argument(message),
+        Some(other) => Error::unavailable(format!("{}; {message}", other.message)),
+    })
+}
+
 /// Sends each node one request for its items. `loads` pairs node indexes with items. A call returns
-/// its request if it succeeds, and continues if it is dropped.
+/// its request and its outcome, and continues if it is dropped.
 fn start_preloads<T, R: Request<Response = ()>>(
     routes: &Routes,
     loads: Vec<(usize, T)>,
     create_request: impl Fn(Vec<T>) -> R,
-) -> FuturesUnordered<JoinHandle<Option<R>>> {
+) -> FuturesUnordered<JoinHandle<(R, Result<()>)>> {
     let calls = loads.into_iter().into_group_map().into_iter().map(|(index, items)| {
         let (node, request) = (routes.nodes[index].clone(), create_request(items));
         tokio::spawn(continue_request(async move {
-            let outcome = node.preload(&request).await;
-            outcome.inspect_err(|error| tracing::debug!(%error, "preloading failed; queries will load on demand")).ok()?;
-            Some(request)
+            let outcome = node.preload(&request).await.map_err(|error| {
+                tracing::debug!(%error, "preloading failed");
+                error.with_context(format_args!("search node {}", node.address))
+            });
+            (request, outcome)
         }))
     });
     calls.collect()

@@ -94,14 +94,14 @@ impl TableWriter {
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
         let (table_id, segments) = (snapshot.id.table_id, snapshot.list_segments());
-        if let Err(error) =
-            preloader.check_capacity(table_id, &snapshot.schema, &[], &segments).await
-        {
+        let preload = async {
+            let schema = &snapshot.schema;
+            preloader.check_capacity(table_id, schema, &[], &segments).await?;
+            preloader.preload_segments(table_id, schema, &segments, Readiness::OneReplica).await
+        };
+        if let Err(error) = preload.await {
             return records.store_refusal(error, Some(fingerprint)).await;
         }
-        preloader
-            .preload_segments(table_id, &snapshot.schema, &segments, Readiness::OneReplica)
-            .await;
 
         let acknowledgment = Acknowledgment {
             version: 1,

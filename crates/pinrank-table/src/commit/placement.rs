@@ -150,7 +150,8 @@ mod tests {
             _: &Arc<TableSchema>,
             _: &[SegmentRef],
             _: Readiness,
-        ) {
+        ) -> pinrank_core::Result<()> {
+            Ok(())
         }
     }
 

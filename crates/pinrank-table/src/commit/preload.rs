@@ -80,13 +80,15 @@ pub trait Preloader: Send + Sync + 'static {
     }
 
     /// Returns when `added` has `readiness`, not counting the nodes that fail or do not answer.
+    /// Under [`Readiness::OneReplica`] it fails if the nodes have no room for the rows, and then they
+    /// hold none of them.
     async fn preload_segments(
         &self,
         table_id: TableId,
         schema: &Arc<TableSchema>,
         added: &[SegmentRef],
         readiness: Readiness,
-    );
+    ) -> Result<()>;
 
     /// Returns when the nodes that serve each segment of `snapshot` have read the patch file that
     /// is listed with it, or have failed to. The caller bounds its own wait.
@@ -135,20 +137,26 @@ impl TableWriter {
         }
         let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
         let schema = entry.schema.as_ref().unwrap_or(&snapshot.schema);
-        match mutation {
-            Mutation::Upsert(_) => self.check_upsert_capacity(snapshot, &added_segments).await?,
-            Mutation::Merge(_) | Mutation::Update { .. } => {
-                self.check_copy_capacity(snapshot, entry).await?
+        let may_be_refused = match mutation {
+            Mutation::Upsert(_) => {
+                self.check_upsert_capacity(snapshot, &added_segments).await?;
+                true
             }
-            _ => {}
-        }
+            Mutation::Merge(_) | Mutation::Update { .. }
+                if count_rows(&entry.added_segments) > MAX_UNCHECKED_ROW_COUNT =>
+            {
+                self.check_copy_capacity(snapshot, entry).await?;
+                true
+            }
+            _ => false,
+        };
         let readiness = match mutation {
             Mutation::Compact { .. } => Readiness::AllReplicas,
             _ => Readiness::OneReplica,
         };
         let preload = preloader.preload_segments(table_id, schema, &added_segments, readiness);
-        measure_phase("preload", preload).await;
-        Ok(())
+        let outcome = measure_phase("preload", preload).await;
+        if may_be_refused { outcome } else { Ok(()) }
     }
 
     /// Counts the segments of the upserts that were accepted earlier, committed or not.
@@ -169,12 +177,6 @@ impl TableWriter {
 
     /// Checks an update that copies its rows. Replaced rows count unless compaction drops them.
     async fn check_copy_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
-        let count_rows = |segments: &[SegmentRef]| -> u64 {
-            segments.iter().map(|segment| u64::from(segment.row_count)).sum()
-        };
-        if count_rows(&entry.added_segments) <= MAX_UNCHECKED_ROW_COUNT {
-            return Ok(());
-        }
         let mut retained = list_compacted_segments(&snapshot.apply(entry)?);
         if count_rows(&retained) <= count_rows(&list_compacted_segments(snapshot)) {
             return Ok(());
@@ -247,6 +249,10 @@ impl TableWriter {
         }
         Ok(())
     }
+}
+
+fn count_rows(segments: &[SegmentRef]) -> u64 {
+    segments.iter().map(|segment| u64::from(segment.row_count)).sum()
 }
 
 /// The `memory_bytes` of each segment include its share of the patch files.

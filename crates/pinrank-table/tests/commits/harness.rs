@@ -574,11 +574,12 @@ impl Preloader for InstrumentedSource {
         _: &Arc<TableSchema>,
         _: &[SegmentRef],
         _: Readiness,
-    ) {
+    ) -> Result<()> {
         self.preload_started.notify_waiters();
         // `pause_before_commit` can stop a write only where it is pending.
         tokio::task::yield_now().await;
         self.delay_bulk_call().await;
+        Ok(())
     }
 
     async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {

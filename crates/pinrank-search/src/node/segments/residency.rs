@@ -67,26 +67,40 @@ impl SegmentCache {
     }
 
     /// Frees memory for the file and the rows of `source`, or else decodes it into its row file. Returns
-    /// what it has added to `CacheState::loading_bytes`.
+    /// what it has added to `CacheState::loading_bytes`. Only an uncommitted segment is refused.
     pub async fn prepare_load(
         self: &Arc<Self>,
         source: &TableSegment,
         promotion: &CancellationToken,
-    ) -> usize {
+    ) -> Result<usize> {
         let byte_count = self.free_memory_for_load(&source.segment).await;
         {
             let mut state = self.state.lock();
             if byte_count < MIN_STREAMED_LOAD_BYTES
                 || state.count_memory_bytes() + state.loading_bytes <= self.budget_bytes
             {
-                return byte_count;
+                return Ok(byte_count);
             }
             state.loading_bytes -= byte_count;
         }
-        let Err(error) = self.loader.prepare_row_file(source, promotion).await else { return 0 };
+        let Err(error) = self.loader.prepare_row_file(source, promotion).await else {
+            return Ok(0);
+        };
+        let lacks_space = || {
+            let files = self.loader.local_files.as_ref();
+            files.is_some_and(|files| files.measure_available_bytes() < byte_count as u64)
+        };
+        if lacks_space() {
+            self.free_disk_space(Some(DiskSpace::Full)).await;
+            if lacks_space() {
+                self.check_memory_load(source)?;
+            } else if self.loader.prepare_row_file(source, promotion).await.is_ok() {
+                return Ok(0);
+            }
+        }
         // A read of the whole file needs no disk space, and can identify and avoid a damaged copy.
         tracing::warn!(segment = %source.segment.file.id, %error, "loading a segment above the memory budget");
-        self.free_memory_for_load(&source.segment).await
+        Ok(self.free_memory_for_load(&source.segment).await)
     }
 
     /// Makes room for reading `segment`. Returns what it has added to `CacheState::loading_bytes`.

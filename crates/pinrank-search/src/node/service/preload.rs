@@ -42,8 +42,11 @@ impl SearchService {
         });
         let segments = self.segments.clone();
         router.add(move |ReleaseSegments(ids)| {
-            segments.reservations.release_segments(ids);
-            ready(Ok(()))
+            let segments = segments.clone();
+            async move {
+                segments.release_uncommitted_segments(&ids).await;
+                Ok(())
+            }
         });
         let service = self.clone();
         router.add(move |PreloadPatchFiles { schema, files }| {
@@ -57,12 +60,16 @@ impl SearchService {
         sources: Vec<TableSegment>,
         load_priority: LoadPriority,
     ) -> Result<()> {
-        let loads = Vec::from_iter(
-            sources.iter().map(|source| self.segments.start_preload(source, load_priority)),
-        );
+        let start_load = |source| self.segments.start_preload(source, load_priority);
+        let loads = async {
+            match load_priority {
+                LoadPriority::NewRows => self.segments.load_uncommitted_segments(&sources).await,
+                LoadPriority::Background => try_join_all(sources.iter().map(start_load)).await,
+            }
+        };
         let ids = sources.iter().map(|source| source.segment.file.id).collect();
         let segments = tokio::select! {
-            segments = try_join_all(loads) => segments?,
+            segments = loads => segments?,
             never = self.segments.reservations.renew_segments(ids) => never,
         };
         for (segment, source) in segments.iter().zip(&sources) {

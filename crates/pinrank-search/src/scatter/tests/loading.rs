@@ -79,7 +79,7 @@ async fn new_rows_wait_for_one_replica_and_a_compaction_for_all() {
     for (preload, load_end) in [&mut upsert, &mut compaction].into_iter().zip(load_ends) {
         assert!(timeout(Duration::from_millis(100), &mut *preload).await.is_err());
         load_end.cancel();
-        timeout(TEST_TIMEOUT, preload).await.unwrap();
+        timeout(TEST_TIMEOUT, preload).await.unwrap().unwrap();
     }
 }
 
@@ -107,7 +107,8 @@ async fn compaction_stops_waiting_for_an_owner_that_answers_pings_but_never_load
         cluster
             .search
             .preload_segments(table_id, &snapshot.schema, &segments, Readiness::AllReplicas)
-            .await;
+            .await
+            .unwrap();
         assert!((60..max_seconds).contains(&start_time.elapsed().as_secs()));
     }
 }
@@ -123,7 +124,11 @@ async fn shard_that_is_loaded_for_a_running_commit_keeps_its_owner_when_nodes_jo
         segments.push(table.write_segment(vectors).await);
     }
     let (table_id, schema) = (table.snapshot.id.table_id, &table.snapshot.schema);
-    cluster.search.preload_segments(table_id, schema, &segments, Readiness::OneReplica).await;
+    cluster
+        .search
+        .preload_segments(table_id, schema, &segments, Readiness::OneReplica)
+        .await
+        .unwrap();
     let _new_node = cluster.add_node(Some(0), create_config()).await;
     let group = &cluster.search.state.routes.get_routes().unwrap().assignment.groups[0];
     let expected = node.membership.local_node().id;
@@ -194,7 +199,8 @@ async fn preloading_reaches_exactly_the_future_owners() {
             &added_segments,
             Readiness::AllReplicas,
         )
-        .await;
+        .await
+        .unwrap();
     assert_eq!(count_loaded_segments(&nodes), 2 * 4);
 
     table.commit_entry(LogEntry { added_segments, ..LogEntry::new("upsert") }).await;
@@ -226,7 +232,8 @@ async fn preloading_evaluates_the_filters_in_use() {
     cluster
         .search
         .preload_segments(snapshot.id.table_id, &snapshot.schema, &[segment], Readiness::OneReplica)
-        .await;
+        .await
+        .unwrap();
     assert_eq!(node.search.count_filter_masks(segment.file.id), 2);
 }
 

@@ -7,7 +7,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use pinrank_core::ErrorCode;
 use pinrank_core::api::RowSelector;
-use pinrank_table::{Preloader, RowSource};
+use pinrank_table::{Preloader, Readiness, RowSource};
 use tempfile::TempDir;
 
 use crate::LocalDirectory;
@@ -186,6 +186,33 @@ async fn lookups_work_and_upserts_are_refused_when_scan_codes_do_not_fit() {
         let error = check.await.unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidArgument, "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preload_is_refused_only_if_no_replica_can_store_its_rows() {
+    let (directories, mut cluster) =
+        ([(); 2].map(|()| TempDir::new().unwrap()), TestCluster::start().await);
+    let full_node = add_node(&mut cluster, directories[0].path(), 8 << 20).await;
+    fs::remove_dir(directories[0].path()).unwrap();
+    let mut table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
+    wait_until(|| full_node.search.get_status().loaded_segment_count == 1).await;
+    let [small, large] = [100, 3 * ROW_COUNT].map(|row_count| table.generate_vectors(row_count));
+    let [small, large] = [table.write_segment(small).await, table.write_segment(large).await];
+    let (search, snapshot) = (cluster.search.clone(), table.snapshot.clone());
+    let preload_segment = async |segment| {
+        let (table_id, schema) = (snapshot.id.table_id, &snapshot.schema);
+        search.preload_segments(table_id, schema, &[segment], Readiness::OneReplica).await
+    };
+
+    let error = preload_segment(large).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidArgument, "{error}");
+    assert!(error.message.contains("its disk is full"), "{error}");
+    assert_eq!(full_node.search.get_status().loaded_segment_count, 1);
+    preload_segment(small).await.unwrap();
+    table.verify_mixed_requests().await;
+
+    let _other_node = add_node(&mut cluster, directories[1].path(), 12 << 20).await;
+    preload_segment(large).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

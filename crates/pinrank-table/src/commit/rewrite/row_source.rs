@@ -238,11 +238,12 @@ impl Preloader for LocalRowSource {
         _: &Arc<TableSchema>,
         added: &[SegmentRef],
         _: Readiness,
-    ) {
+    ) -> Result<()> {
         for segment in added {
             if let Err(error) = self.load_segment(segment, 0).await {
                 tracing::debug!(%error, segment = %segment.file.id, "preloading failed");
             }
         }
+        Ok(())
     }
 }
