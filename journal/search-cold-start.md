@@ -74,3 +74,44 @@ more search nodes and other changes too, the first second had 52 / 126 ms and th
 
 After a restart from local files, the first second had 6 to 9 / 17 to 80, against 5 to 7 / 11 to 14 (six runs). So no warm-up pass was built: it would find nothing cold here.
 Until segments are merged and refitted, a query costs up to 1.45 times as much.
+
+## Refits against compaction
+
+Figures from here on: `benchmarks/target_slice.py --short-slices` with one search node (6.25M rows, 6 scan threads on 8 Zen 5 vCPUs, 1,320 searches a second,
+30 batch jobs) and one worker of one core. **Compilers shared the machine** at a load average of 40 to 120 on 32 vCPUs, and took 0.3 to 2 of the node's own cores.
+So counts and CPU shares hold, and latencies show only large differences.
+
+**Problem.** Once segments were fitted to queries in several languages, a saturated node merged nothing for 30 to 40 s after a load. On 500 machines
+a compaction's commit took 39 s on average.
+
+**Wrong guess:** that the barrier between passes had left the background thread idle cores. It had over half a core. A log line for each load and optimization showed the cause:
+
+| Step | µs a row | For the node | Axes that a query multiplies afterwards |
+| --- | --- | --- | --- |
+| Refit of a segment of 40,000 rows | 3.4 to 3.7 | 22 s | 35 to 44 |
+| Refit of one of 160,000 rows | 2.7 to 3.3 | 18 s | 28 to 33 |
+| Load and first optimization of a compaction's output | 5 and 5 to 6 | 65 s | 29 |
+
+The first sweep after the first 256 queries put all 141 refits into the one FIFO queue of background tasks. An output that was loaded at that moment waited 24 s for its
+optimization, and with one job at a time all compaction waited for it. Most of those refits were of segments that were about to be merged.
+
+| Order | Verdict |
+| --- | --- |
+| Compaction always first | Only reasoned about. A load on many machines leaves most rows in full segments, whose refit gains as much as a merge in a quarter of the time |
+| A second background thread for refits | Only reasoned about. The two cores that do not scan already serve messages and one background task |
+| Six refits between two steps of compactions (2732cefd) | The segments fell from 110 to 75 in 40 s, against 141 to 142 in the first 20 s before. But the refits' share depends on how many jobs wait on the node: with twelve it is a fifth |
+| A window of 24 full segments or 4 small ones, the full ones first (chosen) | A step waits for at most about 10 s of refits, whatever the node's size, and an idle node still refits on all threads |
+
+Refits also start within 250 ms of a new query profile instead of 5 s. Reordering the filter codes was 16% of a refit, and three quarters of that was one cache miss
+for each value. Those reads now have a loop of their own; the gain was not timed alone. As the languages drift, a node refits everything again after about 40 s.
+
+**Jobs.** One job for each search node left the node idle while the worker wrote, and the reverse. With three, there were 93 to 114 segments 10 s after the load instead of 135 to 141 (three runs each). The one worker
+is then the limit: it receives the load too. The count was wrong for several groups, because a job occupies a node in each: 32 nodes in four groups had four jobs waiting on each.
+It is now four for each node of one group. **Not built:** stalling a load until compaction has caught up. It would delay the rows to make their first searches faster.
+
+**What the first window cannot have.** No index can be fitted to the offsets of text queries before it has seen any, and unfitted segments need about 1.5 times the axes. So a node
+needs that headroom for as long as the refits take, or a table that has been searched before.
+
+**Replaced segments cost CPU too.** A batch that is pinned before a compaction scans the replaced segments alone, 4 queries at a time and limited by memory bandwidth. We estimate 10 ns a row
+for each slice, so with a third of the rows replaced 1.3 of 6 threads here. That probably explains why the parts' time did not fall with the segment count. Holding such slices
+until more can share a scan was rejected, because a coordinator ranks only one slice ahead at a time.

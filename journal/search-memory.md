@@ -156,3 +156,36 @@ evicted the new segments, and searches evicted the old ones. The node loaded 9 s
 
 With 3.1M rows and 2000MiB, one local node then peaked at 2,508 MiB, purged twice in 50 s of compaction, and had under 100 page faults a second before the first
 purge, against 5,000 to 19,000. On real machines the largest of 32 nodes peaked at 2,717 MiB: one load can pass the limit before a purge ends.
+
+## The peak after a load
+
+**Problem.** A node with 6.25M rows and `--search-memory 20GiB` peaked at 14 to 16 GiB. Its segments take 6.6 GiB. The rest is replaced segments, and free memory that the allocator keeps up to 1.25 times the budget.
+
+A replaced segment stayed for 60 s, in case a batch was pinned to it. During a load none is, so one that no ranking has read now goes after 1 s, before the next load allocates. One run each, on the
+[node of the cold-start runs](search-cold-start.md#refits-against-compaction):
+
+| Settings | Segments, GiB | Resident, GiB |
+| --- | --- | --- |
+| 20GiB, at the end of the load | 6.5 to 6.7 | 8.2 to 8.6 |
+| 20GiB, after 50 s of compaction under batches | 9.0 | 11.3 |
+| 9GiB and `MIMALLOC_PURGE_DELAY=500`, the same at 660 searches a second | 6.9, because the replaced rows move to files | 8.5, with 15,000 page faults a second instead of 50 |
+
+**The goal of 8 GiB is missed.** Even with constant purges, masks, loads and partly used pages add 1.2 to 1.6 GiB, so it needs smaller rows. Moving replaced rows to files while the budget has room
+was rejected: it takes the one background thread from refits and merges, to save memory that the operator has granted.
+
+After each patch file a node measured all its segments. It now subtracts the file from the headroom of the last measurement, and measures only when that is used up.
+
+## The preload as the check
+
+**Problem.** The coordinator estimated whether a write's rows would fit on a node's disk. It missed the rows that were in memory without a file, and counted the files of replaced segments, which the node
+can delete. Each fix had narrowed that estimate.
+
+The node now decides by doing it. It loads the uncommitted segments, moves the excess to files, and refuses if a move fails while the owned and uncommitted segments exceed 95% of its budget. It then frees them under
+the same lock, so one refusal does not cause another. The refusal is the error of the existing preload request, which a coordinator of 0.2.0 ignores, so no message changed.
+
+| Still checked in advance | Why |
+| --- | --- |
+| Scan codes | Their size follows from the row count. The reservation also orders concurrent writes across groups, and covers silent nodes, which a preload cannot |
+| The values of a merge | A node reads 16 patch files at once, so a refusal after the fact could come gigabytes late. It needs a check before each file, which was not built |
+
+On full disks, two concurrent writes can each be accepted by a different replica. A committed segment is still decoded in memory if the disk is full, because a restore or a takedown needs it.

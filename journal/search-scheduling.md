@@ -288,4 +288,35 @@ No answer was wrong. Two nodes of 8 AVX2 cores are overloaded by this load in bo
 their pace, and the editors gain nothing beyond the noise. That is far from the prototype's 1.9 times; we had expected most of it.
 
 **The last row is a regression.** The old nodes merged about 14 segments in 10 s while saturated, and the new ones none, so they also scanned twice as many segments
-at the end. The cause is not known. A saturated node has one background permit. Either the new refits hold it, or the barrier between passes had left that thread idle cores.
+at the end. The cause was not known then. A saturated node has one background permit. Either the new refits hold it, or the barrier between passes had left that thread idle cores.
+[It was the refits](search-cold-start.md#refits-against-compaction).
+
+## Outside the scanner
+
+The [same node](search-cold-start.md#refits-against-compaction) was profiled with `perf record -e cpu-clock` 10 to 30 s after the load, with 100 to 140 segments. The runtime's threads took 25% of its CPU,
+or 1.2 ms a search. Nearly all of it is cache misses.
+
+| Change, with its functions' percent of the node's CPU | Before | After |
+| --- | --- | --- |
+| A segment knows its largest value in each column, so rows under 16 KiB are not measured one by one | 1.7 | Under 0.1 |
+| Rankings of one version share their targets and filter codes, and those of a recurring filter the whole selection | 2.4 | 0.9 |
+| All of the runtime's threads, which also gained the node's ID index | 25 | 21 |
+
+An earlier section rejected shared targets because they would keep a replaced index. A counter of replaced indexes in each table now ends the sharing.
+A query also omits the segments that a range excludes, instead of waiting in their lists: 15 to 19% of the pairs of a row and a query.
+
+What remains is flat. Gathering rows is about 10%, mostly the batches' takes, of which a third is the search for each row in the feed's patch, until compaction folds that in. Allocation is 3% there and
+4% on the scan threads. **Not built:** gathering straight into the IPC body, which we estimate at 4%.
+
+**Scan threads.** Six threads, the runtime's 1.3 to 1.5 cores and one background task fill 8 cores, and the scan threads waited for a core a fifth of the time. On separate machines 8% was idle. So a seventh
+thread could gain at most 1.1 times, and would leave no core for messages. The default stays.
+
+**The spikes.** The prototype's p99 of 100 to 150 ms was not reproduced, so its cause is unproved. At 660 searches a second, the log did have parts of 100 to 160 ms, but in those seconds no interactive part
+took over 64 ms. They were the slices of 30 paced jobs, which are in phase and arrive together. The prototype admitted up to 256 of their queries into one cycle.
+
+## The batches' share of a scan
+
+A scan took at least 16 batch queries. Beside 20 interactive ones that is 44% of the queries, where the guarantee is a quarter, and it fell on exactly the cycles in which the jobs are in phase. Batch queries
+now only fill a scan up to 24, below which memory bandwidth dominates, or else get a third as many as the interactive ones. This follows from the arithmetic; the machine was too noisy to time it alone.
+
+On 500 machines the first row of 60 batches took 1.1 s, and 2.3 s at p95. A first slice has 2 queries and later ones 4, so the smallest request of under 16 queries now goes first. That needs no new message field.
