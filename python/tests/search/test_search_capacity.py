@@ -39,13 +39,13 @@ def restart_node(cluster, index, search_memory="32MB"):
 
 @pytest.fixture
 def client(tmp_path):
-    """A client of one node that accepts 99,000 rows."""
+    """A client of one node that accepts 96,600 rows."""
     with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=1) as cluster:
         yield cluster.connect_client()
 
 
 def test_copies_of_rows_are_refused_unless_compaction_frees_their_memory(client):
-    rows = generate_rows(0, 98_000)
+    rows = generate_rows(0, 95_500)
     table = client.create_table("photos", rows, vector_column="embedding")
     with pytest.raises(pinrank.InvalidArgumentError, match="compact --purge"):
         table.merge(generate_rows(0, 7_500, seed=1))
@@ -54,7 +54,7 @@ def test_copies_of_rows_are_refused_unless_compaction_frees_their_memory(client)
     assert find_best_id(table, rows["embedding"][7]) == 7
 
     # Together, the two small merges exceed what the node accepts.
-    for seed, row_count in enumerate([1000, 1000, 98_000], start=2):
+    for seed, row_count in enumerate([1000, 1000, 95_500], start=2):
         rows = generate_rows(0, row_count, seed)
         assert table.merge(rows).row_count == row_count
         assert find_best_id(table, rows["embedding"][7]) == 7
@@ -216,9 +216,9 @@ def test_merge_check_ignores_a_search_group_without_live_nodes(tmp_path):
         oversized_rows = generate_rows(26_000, 110_000)
 
         def is_group_ignored():
-            with pytest.raises((pinrank.UnavailableError, pinrank.InvalidArgumentError)) as error:
+            with pytest.raises(pinrank.UnavailableError) as error:
                 table.upsert(oversized_rows)
-            return error.type is pinrank.InvalidArgumentError
+            return "a search node is down" in str(error.value)
 
         wait_until(is_group_ignored)
         with pytest.raises(pinrank.InvalidArgumentError, match="its disk is full"):

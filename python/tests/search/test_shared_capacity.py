@@ -14,7 +14,7 @@ from support.data import create_rows
 
 @pytest.fixture
 def client(tmp_path):
-    """A client of two search groups, each of which accepts 99,000 rows."""
+    """A client of two search groups, each of which accepts 96,600 rows."""
     with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=2) as cluster:
         yield cluster.connect_client()
 

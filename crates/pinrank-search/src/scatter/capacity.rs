@@ -253,7 +253,7 @@ fn list_live_groups<'a>(routes: &Routes, assignment: &'a Assignment) -> Vec<&'a 
 }
 
 /// A refusal is final for the write's request ID, but a node that returns may bring the memory.
-fn defer_refusal(error: Error, routes: &Routes) -> Error {
+pub(super) fn defer_refusal(error: Error, routes: &Routes) -> Error {
     let mut members = routes.assignment.groups.iter().flat_map(|group| group.members.keys());
     match members.any(|&node_id| routes.find_index(node_id).is_none()) {
         true if error.code == ErrorCode::InvalidArgument => {

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::SearchCluster;
-use super::capacity::release_segments;
+use super::capacity::{defer_refusal, release_segments};
 use super::routes::Routes;
 use crate::protocol::LoadPriority;
 use crate::protocol::{PreloadPatchFiles, PreloadSegments};
@@ -124,7 +124,7 @@ impl Preloader for SearchCluster {
                 failures.retain(|(segments, _)| !segments.iter().all(|item| loaded.contains(item)));
                 if let Some(error) = find_refusal(failures.iter().map(|(_, error)| error)) {
                     release_segments(routes.nodes.iter(), added).await;
-                    return Err(error);
+                    return Err(defer_refusal(error, &routes));
                 }
             } else if timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await.is_err()
                 || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
