@@ -5,7 +5,7 @@
 After 2 of 40 segments had lost all replicas, a search node served them from memory. When it restarted, every search failed for good, takedowns
 hung, and `export` could not save the other 95%. Reads retried destroyed disks as `UNAVAILABLE`. The only remedy was to drop the table.
 
-The options were reasoned, not measured.
+The options were reasoned; only the result was measured.
 
 ## Using the search nodes' copies
 
@@ -38,6 +38,19 @@ A former holder can have the only copy, and hands it over between two calls at m
 
 Deleting the rows does not end the problem: their segments still name the lost packs, so those stay live and `status` keeps failing. The command
 therefore rewrites those segments too.
+
+## Result
+
+That scenario without `--zone`, with 4M rows in 40 segments under load, and the 6 workers declared destroyed after 25 s:
+
+| Run | Segments without a replica | Rewritten from search nodes | Rows listed | `list-lost` | `discard-lost` |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2 | 1. Both search nodes of the other were in the lost zone | 168,924 | 0.5 s | 1.1 s |
+| 2 | 1 | 1 | 65,536, all of lost packs | 0.6 s | 1.6 s |
+| 3 | 2 | 2 | 67,230, all of lost packs | 0.5 s | 1.6 s |
+
+Runs 2 and 3 then restarted the search nodes without a failed request, and exported the rest. Run 2 reported two wrong rankings from before the discard. The script
+had taken the first version with few enough rows for the discard's, and that was one of the initial load. Corrected, run 3 recomputed 41 rankings without a difference.
 
 **A wrong first test.** To lose a segment but not its packs, the test copied the packs to another worker before it destroyed the first. The controller
 released those copies at once, as it should, because the member still had its own.

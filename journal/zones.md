@@ -54,6 +54,19 @@ A writer accepts only groups with the best spread that its healthy workers allow
 
 Giving zones to 30 workers with 290 groups took 260 copies, where 252 is the least (`placement::tests::zones`).
 
+## Result
+
+The scenario of the problem, with `--zone`: 27 hosts in network namespaces on 16 shared cores, a debug build, 4M rows, and 10 searches, 2 previews and 2 takedowns
+a second beside batches and upserts. One zone's 9 hosts lose power for 25 s, return, and are then lost for good. No file had all copies in one zone.
+
+| Search groups | Runs | Failed requests | Longest upsert | Longest search |
+| --- | --- | --- | --- | --- |
+| Ignoring zones | 2, of which one ended after the return | 0 | 0.4 s, 0.6 s | 0.1 s, 4.4 s |
+| By zone | 1 | 0 | 0.5 s | 0.3 s |
+
+A preview's median rose from 28 to 60 ms while the zone was off, because the clients had no zone, and a third of their first choices were hedged until the
+workers left the membership. That cause is reasoned.
+
 ## Cost with 1,000 workers
 
 `measure_placement_of_1000_workers`, in a build with `opt-level = 1`, one run on a busy machine. The planner now keeps its workers in a vector with
