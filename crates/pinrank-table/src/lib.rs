@@ -26,8 +26,8 @@ mod tables;
 mod tests;
 
 pub use blocklist::{
-    Blocklist, BlocklistChange, BlocklistEdit, BlocklistEntry, DroppedBlocklist, LoadedBlocklist,
-    PageKey, get_page_key,
+    Blocklist, BlocklistChange, BlocklistEdit, BlocklistEntry, BlocklistReader, BlocklistRecord,
+    DroppedBlocklist, LevelEdit,
 };
 pub use commit::{
     LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,

@@ -9,7 +9,7 @@ use pinrank_storage::{SharedRuns, Storage};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::blocklist::{BlocklistFileCache, DroppedRecord};
+use crate::blocklist::{BlocklistStore, DroppedRecord};
 use crate::commit::mark_outcome_unknown;
 use crate::compaction::ConfinedFiles;
 use crate::gc::{Collectors, LiveFileCache};
@@ -48,7 +48,7 @@ pub(crate) struct TablesInner {
     /// Whether the node has only the fetch role.
     pub is_worker: bool,
     pub patch_files: PatchFiles,
-    pub blocklist_files: BlocklistFileCache,
+    pub blocklist_store: BlocklistStore,
     upload_budget: UploadBudget,
     pub reader: SharedReader,
     pub open_tables: OpenTables,
@@ -84,7 +84,7 @@ impl Tables {
         let inner = TablesInner {
             reader: SharedReader::new(catalog.clone()),
             patch_files: PatchFiles::new(storage.clone()),
-            blocklist_files: BlocklistFileCache::new(),
+            blocklist_store: BlocklistStore::new(storage.clone()),
             upload_budget: UploadBudget::default(),
             catalog,
             storage,

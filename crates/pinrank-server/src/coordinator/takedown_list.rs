@@ -1,12 +1,12 @@
 //! Lists the takedowns of an existing or a dropped table.
 
-use std::cmp::Reverse;
-
 use itertools::Itertools;
 use pinrank_core::api::{ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId};
-use pinrank_table::{LoadedBlocklist, PageKey, SnapshotSelector, TableSelector, get_page_key};
+use pinrank_table::{
+    BlocklistReader, BlocklistRecord, DroppedBlocklist, SnapshotSelector, TableSelector,
+};
 
 use super::Coordinator;
 
@@ -25,69 +25,68 @@ impl Coordinator {
         action: ListTakedowns,
     ) -> Result<TakedownList> {
         let tables = &self.context.tables;
-        let (table_id, loaded) = match action.dropped_table_id {
-            Some(table_id) => {
-                table.check_id(table_id)?;
-                (table_id, tables.load_dropped_blocklist(table.name, table_id).await?.blocklist)
-            }
-            None => {
-                let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-                (
-                    pin.snapshot().id.table_id,
-                    tables.load_blocklist(&pin.snapshot().blocklist).await?,
-                )
-            }
-        };
-        if let Some((expected_id, _)) = action.page_token.as_deref().and_then(parse_page_token) {
-            TableSelector::with_id(table.name, expected_id).check_id(table_id)?;
+        if let Some(table_id) = action.dropped_table_id {
+            table.check_id(table_id)?;
+            let read =
+                |dropped: DroppedBlocklist| select_page(table_id, dropped.blocklist, &action);
+            return tables.read_dropped_blocklist(table.name, table_id, read).await;
         }
-        run_blocking(move || {
-            select_page(table_id, &loaded, action.ids, action.page_token.as_deref())
-        })
-        .await
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        select_page(pin.snapshot().id.table_id, pin.open_blocklist().await?, &action).await
     }
 }
 
-/// A page token is the table's ID and the key of the page's first ID.
-fn parse_page_token(token: &str) -> Option<(TableId, PageKey<'_>)> {
-    let (table_id, version, id, reason) = token.splitn(4, '/').collect_tuple()?;
-    Some((table_id.parse().ok()?, (Reverse(version.parse().ok()?), reason, id.parse().ok()?)))
+/// A page token is the table's ID and the page's first record.
+fn parse_page_token(token: &str) -> Result<(TableId, BlocklistRecord)> {
+    let parse_fields = || {
+        let (table_id, version, id, reason) = token.splitn(4, '/').collect_tuple()?;
+        let (version, id, reason) = (version.parse().ok()?, id.parse().ok()?, reason.into());
+        Some((table_id.parse().ok()?, BlocklistRecord { id, version, reason }))
+    };
+    parse_fields().ok_or_else(|| {
+        Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
+    })
 }
 
-fn select_page(
+async fn select_page(
     table_id: TableId,
-    loaded: &LoadedBlocklist,
-    ids: Option<Vec<i64>>,
-    page_token: Option<&str>,
+    blocklist: BlocklistReader,
+    action: &ListTakedowns,
 ) -> Result<TakedownList> {
-    let parse_token = |token| {
-        parse_page_token(token).map(|(_, key)| key).ok_or_else(|| {
-            Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
-        })
-    };
-    let first_key = page_token.map(parse_token).transpose()?;
-    let (id_count, mut entries) = match ids {
-        None => (loaded.count_ids(), loaded.list_page(first_key, MAX_LISTED_IDS + 1)),
+    let mut range = BlocklistRecord::select_all();
+    if let Some(token) = &action.page_token {
+        let expected_id;
+        (expected_id, range.start) = parse_page_token(token)?;
+        TableSelector::with_id(&action.table, expected_id).check_id(table_id)?;
+    }
+    let (id_count, mut records) = match action.ids.clone() {
+        None => (
+            blocklist.count_ids().await?,
+            blocklist.read_page(&mut range, MAX_LISTED_IDS + 1).await?,
+        ),
         Some(ids) => {
-            let ids = ids.into_iter().sorted().dedup();
-            let entries = ids.filter_map(|id| Some((id, loaded.find_entry(id)?)));
-            let entries = entries.sorted_by_key(get_page_key);
-            (
-                entries.len(),
-                entries.filter(|entry| Some(get_page_key(entry)) >= first_key).collect(),
-            )
+            let ids = run_blocking(move || Ok(ids.into_iter().sorted().dedup().collect())).await?;
+            let records = blocklist.find_records(ids).await?;
+            run_blocking(move || {
+                let id_count = records.len() as u64;
+                let records = records.into_iter().filter(|record| range.contains(record));
+                Ok((id_count, records.sorted().collect()))
+            })
+            .await?
         }
     };
-    let next_page_token = (entries.get(MAX_LISTED_IDS))
-        .map(|(id, entry)| format!("{table_id}/{}/{id}/{}", entry.version, entry.reason));
-    entries.truncate(MAX_LISTED_IDS);
-    let groups = entries.chunk_by(|(_, left), (_, right)| {
-        (left.version, &left.reason) == (right.version, &right.reason)
-    });
-    let takedowns = groups.map(|group| TakedownInfo {
-        version: group[0].1.version,
-        reason: group[0].1.reason.clone(),
-        ids: group.iter().map(|&(id, _)| id).collect(),
-    });
-    Ok(TakedownList { id_count: id_count as u64, takedowns: takedowns.collect(), next_page_token })
+    run_blocking(move || {
+        let next_page_token = (records.get(MAX_LISTED_IDS))
+            .map(|record| format!("{table_id}/{}/{}/{}", record.version, record.id, record.reason));
+        records.truncate(MAX_LISTED_IDS);
+        let groups = records
+            .chunk_by(|left, right| (left.version, &left.reason) == (right.version, &right.reason));
+        let takedowns = groups.map(|group| TakedownInfo {
+            version: group[0].version,
+            reason: group[0].reason.to_string(),
+            ids: group.iter().map(|record| record.id).collect(),
+        });
+        Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token })
+    })
+    .await
 }

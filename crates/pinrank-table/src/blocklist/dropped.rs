@@ -13,12 +13,12 @@ use pinrank_catalog::{
     Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_record,
 };
 use pinrank_core::api::{DroppedTable, TakedownGap};
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, FileRef, Result, TableId};
 use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
-use super::{BlocklistFile, DroppedBlocklist, LoadedBlocklist};
+use super::legacy_file::LegacyFile;
+use super::{BlocklistReader, DroppedBlocklist, Levels};
 use crate::Tables;
 use crate::keys::{DROPPED_TABLE_PREFIX, TableKeys, parse_key_suffix};
 use crate::log::{MAX_INLINE_BYTES, PayloadUpload};
@@ -37,11 +37,12 @@ struct StoredBlocklist {
     location: Location,
 }
 
-/// Where the contents of a bar file are.
+/// Where the bars are. The first two hold a bar file of format version 1.
 #[derive(Serialize, Deserialize)]
 enum Location {
     Inline(Bytes),
     File(FileRef),
+    Levels(Arc<Levels>),
 }
 
 impl DroppedRecord {
@@ -51,40 +52,44 @@ impl DroppedRecord {
         Operation::put(keys.dropped_key(), encode_record(&record))
     }
 
-    fn get_file(&self) -> Option<FileRef> {
-        match self.stored.as_ref()?.location {
-            Location::Inline(_) => None,
-            Location::File(file) => Some(file),
+    fn list_files(&self) -> Vec<FileRef> {
+        match self.stored.as_ref().map(|stored| &stored.location) {
+            None | Some(Location::Inline(_)) => Vec::new(),
+            Some(Location::File(file)) => vec![*file],
+            Some(Location::Levels(levels)) => levels.files.iter().map(|file| file.file).collect(),
         }
     }
 }
 
 impl Tables {
-    /// Returns the bars that table `name` with `table_id` had when it was dropped.
-    pub async fn load_dropped_blocklist(
+    /// Returns the output of `read` for the bars that table `name` with `table_id` had when it was
+    /// dropped. It is called again if they move meanwhile.
+    pub async fn read_dropped_blocklist<T, F: Future<Output = Result<T>>>(
         &self,
         name: &str,
         table_id: TableId,
-    ) -> Result<DroppedBlocklist> {
-        let mut replayed = None;
+        read: impl Fn(DroppedBlocklist) -> F,
+    ) -> Result<T> {
+        let (store, mut replayed) = (&self.inner.blocklist_store, None);
         loop {
             let (record, _) = self.read_dropped_record(name, table_id).await?;
+            let mut blocklist = BlocklistReader::new(store);
             // A replay is valid only if no collection has started beside it.
-            let file = match (record.stored.map(|stored| stored.location), replayed) {
-                (Some(Location::Inline(bytes)), _) => Arc::new(BlocklistFile::decode(&bytes)?),
-                (Some(Location::File(file)), _) => {
-                    self.inner.blocklist_files.read_file(self.storage(), file).await?
+            match (record.stored.map(|stored| stored.location), replayed) {
+                (Some(Location::Inline(bytes)), _) => {
+                    blocklist.legacy_file = LegacyFile::decode(&bytes)?.into()
                 }
-                (None, Some(blocklist)) => return Ok(blocklist),
+                (Some(Location::File(file)), _) => {
+                    blocklist.legacy_file = store.read_legacy_file(file).await?
+                }
+                (Some(Location::Levels(levels)), _) => blocklist.levels = levels,
+                (None, Some(outcome)) => return outcome,
                 (None, None) => {
-                    replayed = Some(self.replay_blocklist(table_id).await?);
+                    replayed = Some(read(self.replay_blocklist(table_id).await?).await);
                     continue;
                 }
-            };
-            return Ok(DroppedBlocklist {
-                blocklist: LoadedBlocklist { blocklist: Arc::default(), file },
-                gap: None,
-            });
+            }
+            return read(DroppedBlocklist { blocklist, gap: None }).await;
         }
     }
 
@@ -107,13 +112,15 @@ impl Tables {
         let DroppedRecord { name, dropped_at, stored } = entry.decode_record()?;
         let (id_count, gap) = match stored {
             Some(stored) => (stored.id_count, None),
-            None => match self.load_dropped_blocklist(&name, table_id).await {
-                Err(error) if error.code == ErrorCode::NotFound => (0, None),
-                outcome => {
-                    let DroppedBlocklist { blocklist, gap } = outcome?;
-                    (run_blocking(move || Ok(blocklist.count_ids() as u64)).await?, gap)
+            None => {
+                let count_ids = |DroppedBlocklist { blocklist, gap }| async move {
+                    Ok((blocklist.count_ids().await?, gap))
+                };
+                match self.read_dropped_blocklist(&name, table_id, count_ids).await {
+                    Err(error) if error.code == ErrorCode::NotFound => (0, None),
+                    outcome => outcome?,
                 }
-            },
+            }
         };
         let table = DroppedTable { table: name, table_id, dropped_at, id_count, gap };
         Ok((id_count > 0 || table.gap.is_some()).then_some(table))
@@ -147,14 +154,12 @@ impl Tables {
                 }
                 continue;
             }
-            let encode_blocklist =
-                move || Ok((blocklist.count_ids() as u64, blocklist.encode_file()?));
-            let (id_count, bytes) = run_blocking(encode_blocklist).await?;
+            let id_count = blocklist.count_ids().await?;
             if id_count == 0 {
                 self.delete_dropped_record(table_id, &record, revision).await?;
                 continue;
             }
-            let (location, upload) = self.write_blocklist_contents(bytes).await?;
+            let (location, upload) = Box::pin(self.copy_blocklist(&blocklist)).await?;
             let record =
                 DroppedRecord { stored: Some(StoredBlocklist { id_count, location }), ..record };
             let key = TableKeys(table_id).dropped_key();
@@ -169,12 +174,21 @@ impl Tables {
     pub(crate) async fn list_dropped_blocklist_files(&self) -> Result<Vec<FileRef>> {
         let mut files = Vec::new();
         for entry in self.catalog().list(DROPPED_TABLE_PREFIX).await?.entries {
-            files.extend(entry.decode_record::<DroppedRecord>()?.get_file());
+            files.extend(entry.decode_record::<DroppedRecord>()?.list_files());
         }
         Ok(files)
     }
 
-    async fn write_blocklist_contents(&self, bytes: Bytes) -> Result<(Location, PayloadUpload)> {
+    async fn copy_blocklist(
+        &self,
+        blocklist: &BlocklistReader,
+    ) -> Result<(Location, PayloadUpload)> {
+        if !blocklist.levels.files.is_empty() {
+            let upload = self.storage().begin_upload().await?.with_kind(UploadKind::Metadata);
+            let levels = blocklist.copy_files(self.storage(), &upload).await?;
+            return Ok((Location::Levels(levels.into()), PayloadUpload(Some(upload))));
+        }
+        let bytes = blocklist.encode_legacy_file().await?;
         if bytes.len() <= MAX_INLINE_BYTES {
             return Ok((Location::Inline(bytes), PayloadUpload(None)));
         }
@@ -214,7 +228,7 @@ impl Tables {
         revision: Revision,
     ) -> Result<bool> {
         let keys = TableKeys(table_id);
-        let mut operations = self.storage().create_tombstones(record.get_file().as_slice());
+        let mut operations = self.storage().create_tombstones(&record.list_files());
         operations.extend([keys.dropped_key(), keys.lineage_key()].map(Operation::delete));
         let compares = [Compare::mod_revision(keys.dropped_key(), revision)];
         let result = self.catalog().transact_idempotent(Transaction::new(compares, operations));

@@ -1,152 +1,242 @@
-//! The file that holds the older bars of a table.
+//! A bar file: sorted records in blocks, then an index of the blocks and a filter of the IDs.
+//! docs/storage-format.md describes it.
 
-use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use moka::future::Cache;
-use moka::policy::EvictionPolicy;
-use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, FileId, FileRef, Result};
-use pinrank_storage::Storage;
-use serde::{Deserialize, Serialize};
+use foldhash::HashMap;
+use pinrank_catalog::{decode_record, encode_record};
+use pinrank_core::{BlobHandle, Error, FileRef, Result, compute_checksum};
+use pinrank_storage::Upload;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use twox_hash::XxHash3_64;
+use xorf::{BinaryFuse16, BinaryFuse16Ref, DmaSerializable, Filter, FilterRef};
 
-use super::{BlocklistEntry, PageKey, get_page_key};
+use super::{BlocklistRecord, RecordOrder};
 
-/// A magic number, then format version 1 as a little-endian `u32`. Postcard follows.
-const HEADER: &[u8] = b"PRBR\x01\0\0\0";
-const CACHE_BYTES: u32 = 256 << 20;
-const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The filter answers 94% or more of the lookups of IDs that are not barred, in one memory access.
-const FILTER_BITS_PER_ID: usize = 16;
+/// A magic number, then format version 2 as a little-endian `u32`.
+const HEADER: &[u8] = b"PRBR\x02\0\0\0";
+/// A block takes about 7 KB, and its entry in memory a sixth of a byte for each record.
+pub(super) const BLOCK_RECORD_COUNT: usize = 512;
 
-#[derive(Default, Serialize, Deserialize)]
+/// What a snapshot holds of a bar file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlocklistFile {
-    /// The distinct bars.
-    entries: Vec<BlocklistEntry>,
-    /// Ascending and unique.
+    pub file: FileRef,
+    pub order: RecordOrder,
+    /// The files of one order and level have disjoint ranges of keys.
+    pub level: u8,
+    pub record_count: u64,
+    pub first_key: BlocklistRecord,
+    pub last_key: BlocklistRecord,
+    pub(super) index: Extent,
+}
+
+/// A part of a file that is read and verified by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub offset: u32,
+    pub length: u32,
+    checksum: u32,
+}
+
+impl Extent {
+    fn append(contents: &mut Vec<u8>, part: &impl Serialize) -> Self {
+        let (offset, bytes) = (contents.len() as u32, encode_record(part));
+        contents.extend_from_slice(&bytes);
+        Self { offset, length: bytes.len() as u32, checksum: compute_checksum(&bytes) }
+    }
+
+    pub fn create_handle(self, file: &FileRef) -> BlobHandle {
+        let Self { offset, length, checksum } = self;
+        BlobHandle { pack: file.id, group: file.group, offset, length, checksum }
+    }
+
+    fn slice_contents(self, contents: &[u8]) -> Result<&[u8]> {
+        (contents.get(self.offset as usize..).and_then(|rest| rest.get(..self.length as usize)))
+            .ok_or_else(|| Error::data_corrupted(format!("{self:?} exceeds its file")))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlockEntry {
+    pub first_key: BlocklistRecord,
+    pub extent: Extent,
+}
+
+/// The part of a file that stays in memory.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FileIndex {
+    pub blocks: Vec<BlockEntry>,
+    /// Only a file in ID order has one.
+    filter: Option<IdFilter>,
+}
+
+/// A binary fuse filter of the IDs' hashes. It takes 2.3 bytes an ID, and accepts one in 65,536
+/// other IDs.
+#[derive(Serialize, Deserialize)]
+struct IdFilter {
+    descriptor: [u8; BinaryFuse16::DESCRIPTOR_LEN],
+    #[serde(serialize_with = "serialize_words", deserialize_with = "deserialize_words")]
+    fingerprints: Box<[u16]>,
+}
+
+fn serialize_words<S: Serializer>(words: &[u16], output: S) -> Result<S::Ok, S::Error> {
+    output.serialize_bytes(&Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes())))
+}
+
+fn deserialize_words<'de, D: Deserializer<'de>>(input: D) -> Result<Box<[u16]>, D::Error> {
+    Ok(<&[u8]>::deserialize(input)?.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect())
+}
+
+impl IdFilter {
+    fn new(records: &[BlocklistRecord]) -> Result<Self> {
+        let mut hashes = Vec::from_iter(records.iter().map(|record| hash_id(record.id)));
+        hashes.sort_unstable();
+        hashes.dedup();
+        let filter = BinaryFuse16::try_from(&hashes).map_err(Error::internal)?;
+        let mut descriptor = [0; BinaryFuse16::DESCRIPTOR_LEN];
+        filter.dma_copy_descriptor_to(&mut descriptor);
+        Ok(Self { descriptor, fingerprints: filter.fingerprints })
+    }
+
+    fn get_view(&self) -> BinaryFuse16Ref<'_> {
+        BinaryFuse16Ref::from_dma(&self.descriptor, bytemuck::cast_slice(&self.fingerprints))
+    }
+}
+
+fn hash_id(id: i64) -> u64 {
+    XxHash3_64::oneshot(&id.to_le_bytes())
+}
+
+impl FileIndex {
+    pub fn memory_bytes(&self) -> usize {
+        let count_bytes =
+            |block: &BlockEntry| 2 * size_of_val(block) + block.first_key.reason.len();
+        self.blocks.iter().map(count_bytes).sum::<usize>()
+            + self.filter.as_ref().map_or(0, |filter| size_of_val(&*filter.fingerprints))
+    }
+
+    /// Returns the indexes of the blocks that may have one of `sorted_ids`, ascending.
+    pub fn select_id_blocks(&self, sorted_ids: &[i64]) -> Vec<usize> {
+        let filter = self.filter.as_ref().map(IdFilter::get_view);
+        let may_contain =
+            |id: &&i64| filter.as_ref().is_none_or(|ids| ids.contains(&hash_id(**id)));
+        let find_block = |&id: &i64| {
+            self.blocks.partition_point(|block| block.first_key.id <= id).checked_sub(1)
+        };
+        let mut indexes =
+            Vec::from_iter(sorted_ids.iter().filter(may_contain).filter_map(find_block));
+        indexes.dedup();
+        indexes
+    }
+
+    /// Returns the indexes of the blocks that may have a key in `range`.
+    pub fn select_range_blocks(&self, range: &Range<BlocklistRecord>) -> Range<usize> {
+        let start = self.blocks.partition_point(|block| block.first_key <= range.start);
+        start.saturating_sub(1)..self.blocks.partition_point(|block| block.first_key < range.end)
+    }
+}
+
+/// The columns of a block. The format describes itself, so `ids` could have another type.
+#[derive(Default, Serialize, Deserialize)]
+struct Block {
     ids: Vec<i64>,
-    /// For each ID, an index into `entries`.
-    entry_indexes: Vec<u32>,
-    /// A Bloom filter of `ids` with one hash function.
-    #[serde(skip)]
-    filter: Vec<u64>,
-    /// The indexes of `ids` by page key. The first listing builds it.
-    #[serde(skip)]
-    page_order: OnceLock<Vec<u32>>,
+    versions: Vec<u64>,
+    /// For each ID, an index into `reasons`.
+    reason_indexes: Vec<u32>,
+    reasons: Vec<Arc<str>>,
+}
+
+impl Block {
+    fn new(records: &[BlocklistRecord]) -> Self {
+        let (mut block, mut indexes) = (Self::default(), HashMap::default());
+        for BlocklistRecord { id, version, reason } in records {
+            let index = *indexes.entry(&**reason).or_insert_with(|| {
+                block.reasons.push(reason.clone());
+                block.reasons.len() as u32 - 1
+            });
+            block.ids.push(*id);
+            block.versions.push(*version);
+            block.reason_indexes.push(index);
+        }
+        block
+    }
+}
+
+pub(super) fn decode_block(bytes: &[u8]) -> Result<Vec<BlocklistRecord>> {
+    let Block { ids, versions, reason_indexes, reasons } = decode_record(bytes)?;
+    if [versions.len(), reason_indexes.len()] != [ids.len(); 2]
+        || reason_indexes.iter().any(|&index| index as usize >= reasons.len())
+    {
+        return Err(Error::data_corrupted("the columns of a block do not match"));
+    }
+    let create_record = |((id, version), index): (_, u32)| BlocklistRecord {
+        id,
+        version,
+        reason: reasons[index as usize].clone(),
+    };
+    Ok(ids.into_iter().zip(versions).zip(reason_indexes).map(create_record).collect())
 }
 
 impl BlocklistFile {
-    /// Encodes `entries`, which are sorted by ID.
-    pub fn encode(entries: &[(i64, &BlocklistEntry)]) -> Result<Bytes> {
-        let (mut file, mut indexes) = (Self::default(), HashMap::new());
-        for &(id, entry) in entries {
-            let index = *indexes.entry(std::ptr::from_ref(entry)).or_insert_with(|| {
-                file.entries.push(entry.clone());
-                file.entries.len() as u32 - 1
-            });
-            file.ids.push(id);
-            file.entry_indexes.push(index);
+    /// Returns all records of the file's `contents`.
+    pub(super) fn decode_records(&self, contents: &[u8]) -> Result<Vec<BlocklistRecord>> {
+        let index: FileIndex = decode_record(self.index.slice_contents(contents)?)?;
+        let mut records = Vec::new();
+        for block in index.blocks {
+            records.extend(decode_block(block.extent.slice_contents(contents)?)?);
         }
-        postcard::to_extend(&file, HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
-    }
-
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        let Some(body) = bytes.strip_prefix(HEADER) else {
-            return Err(Error::data_corrupted("the header is not that of format version 1"));
-        };
-        let mut file: Self = postcard::from_bytes(body).map_err(Error::data_corrupted)?;
-        let is_consistent = file.ids.is_sorted()
-            && file.ids.len() == file.entry_indexes.len()
-            && file.entry_indexes.iter().all(|&index| (index as usize) < file.entries.len());
-        if !is_consistent {
-            return Err(Error::data_corrupted("the IDs do not match their bars"));
-        }
-        file.filter = vec![0; (file.ids.len() * FILTER_BITS_PER_ID).div_ceil(64)];
-        for &id in &file.ids {
-            let (word_index, bit) = file.locate_filter_bit(id);
-            file.filter[word_index] |= bit;
-        }
-        Ok(file)
-    }
-
-    pub fn find_entry(&self, id: i64) -> Option<&BlocklistEntry> {
-        let (word_index, bit) = self.locate_filter_bit(id);
-        self.filter.get(word_index).filter(|&word| word & bit != 0)?;
-        Some(&self.entries[self.entry_indexes[self.ids.binary_search(&id).ok()?] as usize])
-    }
-
-    pub fn count_ids(&self) -> usize {
-        self.ids.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (i64, &BlocklistEntry)> {
-        self.iter_from(0)
-    }
-
-    pub fn iter_from(&self, start_index: usize) -> impl Iterator<Item = (i64, &BlocklistEntry)> {
-        let entries =
-            self.entry_indexes[start_index..].iter().map(|&index| &self.entries[index as usize]);
-        self.ids[start_index..].iter().copied().zip(entries)
-    }
-
-    /// Blocks. Iterates by page key, from `first_key` on.
-    pub fn iter_in_page_order(
-        &self,
-        first_key: Option<PageKey<'_>>,
-    ) -> impl Iterator<Item = (i64, &BlocklistEntry)> + use<'_> {
-        let get_entry = |&index: &u32| {
-            (self.ids[index as usize], &self.entries[self.entry_indexes[index as usize] as usize])
-        };
-        let order = self.page_order.get_or_init(|| {
-            let mut order = Vec::from_iter(0..self.ids.len() as u32);
-            order.sort_by_cached_key(|index| get_page_key(&get_entry(index)).0);
-            let has_equal_version =
-                |left: &_, right: &_| get_entry(left).1.version == get_entry(right).1.version;
-            for indexes in order.chunk_by_mut(has_equal_version) {
-                indexes.sort_by_key(|index| get_page_key(&get_entry(index)));
-            }
-            order
-        });
-        let start =
-            order.partition_point(|index| Some(get_page_key(&get_entry(index))) < first_key);
-        order[start..].iter().map(get_entry)
-    }
-
-    /// Fibonacci hashing, scaled to the filter's length.
-    fn locate_filter_bit(&self, id: i64) -> (usize, u64) {
-        let hash = (id as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let index = ((u128::from(hash) * (64 * self.filter.len() as u128)) >> 64) as usize;
-        (index / 64, 1 << (index % 64))
+        Ok(records)
     }
 }
 
-/// The bar files that this node has used recently.
-pub(crate) struct BlocklistFileCache(Cache<FileId, Arc<BlocklistFile>>);
+/// A file that is not stored yet.
+pub(super) struct EncodedFile {
+    contents: Bytes,
+    order: RecordOrder,
+    record_count: u64,
+    last_key: BlocklistRecord,
+    index: FileIndex,
+    index_extent: Extent,
+}
 
-impl BlocklistFileCache {
-    pub fn new() -> Self {
-        let compute_weight = |_: &_, file: &Arc<BlocklistFile>| {
-            let reason_bytes: usize = file
-                .entries
-                .iter()
-                .map(|entry| size_of::<BlocklistEntry>() + entry.reason.len())
-                .sum();
-            (file.ids.len() * 18 + reason_bytes).min(CACHE_BYTES as usize) as u32
+impl EncodedFile {
+    /// Encodes `records`, which are not empty, and are sorted in `order`.
+    pub fn new(order: RecordOrder, records: &[BlocklistRecord]) -> Result<Self> {
+        let mut contents = HEADER.to_vec();
+        let append_block = |records: &[BlocklistRecord]| BlockEntry {
+            first_key: order.extract_key(&records[0]),
+            extent: Extent::append(&mut contents, &Block::new(records)),
         };
-        let builder = Cache::builder()
-            .eviction_policy(EvictionPolicy::lru())
-            .time_to_idle(CACHE_IDLE_TIMEOUT);
-        Self(builder.max_capacity(CACHE_BYTES.into()).weigher(compute_weight).build())
+        let index = FileIndex {
+            blocks: order.split_records(records, BLOCK_RECORD_COUNT).map(append_block).collect(),
+            filter: (order == RecordOrder::Id).then(|| IdFilter::new(records)).transpose()?,
+        };
+        Ok(Self {
+            index_extent: Extent::append(&mut contents, &index),
+            contents: contents.into(),
+            order,
+            record_count: records.len() as u64,
+            last_key: order.extract_key(&records[records.len() - 1]),
+            index,
+        })
     }
 
-    pub async fn read_file(&self, storage: &Storage, file: FileRef) -> Result<Arc<BlocklistFile>> {
-        let read = async {
-            let bytes = storage.read_file(&file).await?;
-            run_blocking(move || BlocklistFile::decode(&bytes).map(Arc::new)).await
+    pub async fn write(self, upload: &Upload, level: u8) -> Result<(BlocklistFile, FileIndex)> {
+        let Self { contents, order, record_count, last_key, index, index_extent } = self;
+        let (file, first_key) =
+            (upload.write_file(contents).await?, index.blocks[0].first_key.clone());
+        let file = BlocklistFile {
+            file,
+            order,
+            level,
+            record_count,
+            first_key,
+            last_key,
+            index: index_extent,
         };
-        let result = self.0.try_get_with(file.id, read).await.map_err(Arc::unwrap_or_clone);
-        result.map_err(|error| error.with_context(format_args!("bar file {}", file.id)))
+        Ok((file, index))
     }
 }

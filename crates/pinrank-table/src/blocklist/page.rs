@@ -1,87 +1,115 @@
-//! Lists barred IDs in pages. A page costs its length plus the changes since the file was written.
+//! Lists bars, newest first. A page costs its length plus the changes that are not in files yet.
 
-use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
 
-use super::{BlocklistEntry, LoadedBlocklist};
+use futures::future::try_join_all;
+use pinrank_core::Result;
+use pinrank_core::blocking::run_computation;
 
-/// Orders barred IDs by version, newest first, then by reason and ID. An ID keeps its key until its
-/// bar is lifted, so pages from different versions neither repeat nor miss an ID that stays barred.
-pub type PageKey<'a> = (Reverse<u64>, &'a str, i64);
+use super::file::BLOCK_RECORD_COUNT;
+use super::{BlocklistFile, BlocklistReader, BlocklistRecord, RecordOrder};
+use crate::segment::run_cpu_task;
 
-/// Returns the position of a barred ID in the listing.
-pub fn get_page_key<'a>(&(id, entry): &(i64, &'a BlocklistEntry)) -> PageKey<'a> {
-    (Reverse(entry.version), &entry.reason, id)
-}
+/// Bounds the records that one step reads from each level.
+const MAX_STEP_RECORD_COUNT: usize = 1 << 16;
 
-impl LoadedBlocklist {
-    /// Returns the number of barred IDs.
-    pub fn count_ids(&self) -> usize {
-        let changed_ids = || self.blocklist.get_effects().keys().copied();
-        self.file.count_ids() + changed_ids().filter(|&id| self.find_entry(id).is_some()).count()
-            - changed_ids().filter(|&id| self.file.find_entry(id).is_some()).count()
-    }
-
-    /// Blocks. Returns the first `limit` barred IDs whose keys are at least `first_key`.
-    pub fn list_page(
+impl BlocklistReader {
+    /// Returns the first `limit` bars of `range`, and removes them from it. It is empty afterwards
+    /// only if no bar remains, and otherwise starts with the next one.
+    pub async fn read_page(
         &self,
-        first_key: Option<PageKey<'_>>,
+        range: &mut Range<BlocklistRecord>,
         limit: usize,
-    ) -> Vec<(i64, &BlocklistEntry)> {
-        let effects = self.blocklist.get_effects();
-        let changed = effects.keys().filter_map(|&id| Some((id, self.find_entry(id)?)));
-        let mut page =
-            Vec::from_iter(changed.filter(|entry| Some(get_page_key(entry)) >= first_key));
-        if page.len() > limit {
-            page.select_nth_unstable_by_key(limit, get_page_key);
-            page.truncate(limit);
+    ) -> Result<Vec<BlocklistRecord>> {
+        let mut records = Vec::new();
+        while records.len() <= limit && !range.is_empty() {
+            let count = (limit - records.len()).min(MAX_STEP_RECORD_COUNT) + 1;
+            let step = range.start.clone()..self.find_step_end(range.clone(), count).await?;
+            records.extend(self.read_range(&step).await?);
+            range.start = step.end;
         }
-        let stored = self.file.iter_in_page_order(first_key);
-        page.extend(stored.filter(|(id, _)| !effects.contains_key(id)).take(limit));
-        page.sort_by_key(get_page_key);
-        page.truncate(limit);
-        page
+        if let Some(next) = records.get(limit) {
+            range.start = next.clone();
+        }
+        records.truncate(limit);
+        Ok(records)
+    }
+
+    /// Returns the bars of `version` and all later ones.
+    pub(crate) async fn list_records_since(&self, version: u64) -> Result<Vec<BlocklistRecord>> {
+        self.read_page(&mut BlocklistRecord::select_versions(version..=u64::MAX), usize::MAX).await
+    }
+
+    /// Returns a key after the start of `range`, below which no source has much more than `count`
+    /// of its records.
+    async fn find_step_end(
+        &self,
+        range: Range<BlocklistRecord>,
+        count: usize,
+    ) -> Result<BlocklistRecord> {
+        let levels = self.levels.iter_levels(RecordOrder::Version);
+        let ends = levels.map(|files| self.find_level_end(files, &range, count));
+        let mut ends = try_join_all(ends).await?;
+        let delta = &self.get_delta().await?.records;
+        ends.push(
+            delta.get(delta.partition_point(|record| *record < range.start) + count).cloned(),
+        );
+        let (legacy_file, start) = (self.legacy_file.clone(), range.start);
+        let is_expensive = legacy_file.count_ids() > 0;
+        let find_end = move || Ok(legacy_file.iter_records_from(&start).nth(count));
+        ends.push(run_computation(is_expensive, find_end).await?);
+        Ok(ends.into_iter().flatten().fold(range.end, Ord::min))
+    }
+
+    async fn find_level_end(
+        &self,
+        files: &[Arc<BlocklistFile>],
+        range: &Range<BlocklistRecord>,
+        count: usize,
+    ) -> Result<Option<BlocklistRecord>> {
+        let mut files = select_files(files, range);
+        let Some(file) = files.next() else { return Ok(None) };
+        let index = self.store.read_index(file).await?;
+        let end = index.select_range_blocks(range).start + count.div_ceil(BLOCK_RECORD_COUNT) + 1;
+        let block_key = index.blocks.get(end).map(|block| &block.first_key);
+        Ok(block_key.or(files.next().map(|file| &file.first_key)).cloned())
+    }
+
+    async fn read_range(&self, range: &Range<BlocklistRecord>) -> Result<Vec<BlocklistRecord>> {
+        let files = select_files(&self.levels.files, range);
+        let reads = files.map(|file| async move {
+            let index = self.store.read_index(file).await?;
+            let entries = index.blocks[index.select_range_blocks(range)].iter().collect();
+            self.store.read_blocks(&file.file, entries).await
+        });
+        let blocks = try_join_all(Vec::from_iter(reads)).await?.concat();
+        let (delta, legacy_file) = (self.get_delta().await?.clone(), self.legacy_file.clone());
+        let count =
+            blocks.len() * BLOCK_RECORD_COUNT + delta.records.len() + legacy_file.count_ids();
+        let range = range.clone();
+        run_cpu_task((count * size_of::<BlocklistRecord>()) as u64, move || {
+            let legacy_records = legacy_file.iter_records_from(&range.start);
+            let mut records =
+                Vec::from_iter(legacy_records.take_while(|record| *record < range.end));
+            for run in blocks.iter().map(|block| &block[..]).chain([&delta.records[..]]) {
+                let find_index = |key| run.partition_point(|record| record < key);
+                records.extend_from_slice(&run[find_index(&range.start)..find_index(&range.end)]);
+            }
+            Ok(RecordOrder::Version.combine_records(records))
+        })
+        .await
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-    use std::sync::Arc;
-
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-    use crate::blocklist::{Blocklist, BlocklistChange, BlocklistFile};
-
-    fn generate_blocklist(rng: &mut StdRng, first_version: u64) -> Arc<Blocklist> {
-        let changes = (0..40).map(|index| {
-            let ids = BTreeSet::from_iter((0..5).map(|_| rng.random_range(-100..100)));
-            let reason = rng.random_range(0..2).to_string();
-            let entry = BlocklistEntry { version: first_version + index / 4, reason };
-            let entry = rng.random_bool(0.8).then_some(entry);
-            Arc::new(BlocklistChange { ids: Vec::from_iter(ids), entry })
-        });
-        Arc::new(Blocklist { changes: changes.collect(), ..Blocklist::default() })
-    }
-
-    #[test]
-    fn pages_equal_the_sorted_list() {
-        for seed in 0..50 {
-            let rng = &mut StdRng::seed_from_u64(seed);
-            let stored =
-                LoadedBlocklist { blocklist: generate_blocklist(rng, 1), file: Arc::default() };
-            let file = BlocklistFile::decode(&stored.encode_file().unwrap()).unwrap();
-            let loaded =
-                LoadedBlocklist { blocklist: generate_blocklist(rng, 100), file: file.into() };
-            let mut expected = loaded.list_entries();
-            expected.sort_by_key(get_page_key);
-            assert_eq!(loaded.count_ids(), expected.len());
-            assert_eq!(loaded.list_page(None, usize::MAX), expected);
-            for (index, first) in expected.iter().enumerate() {
-                let page = loaded.list_page(Some(get_page_key(first)), 7);
-                assert_eq!(page, expected[index..expected.len().min(index + 7)]);
-            }
-        }
-    }
+/// Yields the files in version order whose keys overlap `range`.
+fn select_files<'a>(
+    files: &'a [Arc<BlocklistFile>],
+    range: &'a Range<BlocklistRecord>,
+) -> impl Iterator<Item = &'a Arc<BlocklistFile>> + Send {
+    files.iter().filter(|file| {
+        file.order == RecordOrder::Version
+            && file.last_key >= range.start
+            && file.first_key < range.end
+    })
 }

@@ -1,19 +1,19 @@
 //! Reads the last bars of a dropped table from its log, as far as its files are readable.
 
-use std::sync::Arc;
-
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::api::TakedownGap;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
 
-use super::{Blocklist, BlocklistEdit, LoadedBlocklist};
+use super::{Blocklist, BlocklistEdit, BlocklistReader, Levels, StoredBlocklist};
 use crate::Tables;
 use crate::log::TableLog;
+
+const CONCURRENT_READ_COUNT: usize = 16;
 
 /// The bars of a dropped table.
 pub struct DroppedBlocklist {
     /// Those that could be read.
-    pub blocklist: LoadedBlocklist,
+    pub blocklist: BlocklistReader,
     /// Set if others may exist.
     pub gap: Option<TakedownGap>,
 }
@@ -39,10 +39,7 @@ impl Replay {
         for (&version, record) in view.checkpoints.range(base_version..).rev() {
             match record.read_header(&log.storage).await {
                 Ok(snapshot) => {
-                    let Blocklist { file, ref changes, last_version, .. } = *snapshot.blocklist;
-                    let changes = changes.clone();
-                    self.blocklist =
-                        Blocklist { file, changes, last_version, ..Blocklist::default() };
+                    self.blocklist = Blocklist::clone(&snapshot.blocklist);
                     start_version = Some(version);
                     break;
                 }
@@ -56,7 +53,7 @@ impl Replay {
         let mut records = log.read_records(versions, Some(view.revision));
         while let Some(record) = records.try_next().await? {
             // Covers `take_down` and `lift_takedown`. A compaction changes no bar, and the
-            // checkpoint keeps the file that it replaces.
+            // checkpoint keeps the files that it replaces.
             if !record.summary.operation.contains("take") {
                 continue;
             }
@@ -74,7 +71,7 @@ impl Replay {
         Ok(())
     }
 
-    /// Returns an upper bound of the versions of the bars in the file.
+    /// Returns an upper bound of the versions of the bars in the files.
     fn get_last_stored_version(&self) -> u64 {
         let first_entry = self.blocklist.changes.iter().find_map(|change| change.entry.as_ref());
         self.blocklist.last_version.min(first_entry.map_or(u64::MAX, |entry| entry.version - 1))
@@ -94,20 +91,33 @@ impl Tables {
             Err(error) if error.code == ErrorCode::NotFound => {
                 let cause = create_collected_error().message;
                 let gap = Some(TakedownGap { last_version: None, cause });
-                return Ok(DroppedBlocklist { blocklist: LoadedBlocklist::default(), gap });
+                let blocklist = BlocklistReader::new(&self.inner.blocklist_store);
+                return Ok(DroppedBlocklist { blocklist, gap });
             }
             outcome => outcome?,
         }
-        let mut file = Arc::default();
-        if let Some(reference) = replay.blocklist.file {
-            match self.inner.blocklist_files.read_file(self.storage(), reference).await {
-                Ok(contents) => file = contents,
-                Err(error) => replay.extend_gap(replay.get_last_stored_version(), &error),
-            }
+        if let Some(error) = self.remove_unreadable_files(&mut replay.blocklist.stored).await {
+            replay.extend_gap(replay.get_last_stored_version(), &error);
         }
-        Ok(DroppedBlocklist {
-            blocklist: LoadedBlocklist { blocklist: replay.blocklist.into(), file },
-            gap: replay.gap,
-        })
+        let blocklist = self.open_blocklist(&replay.blocklist).await?;
+        Ok(DroppedBlocklist { blocklist, gap: replay.gap })
+    }
+
+    /// Returns the error of one such file.
+    async fn remove_unreadable_files(&self, stored: &mut StoredBlocklist) -> Option<Error> {
+        let store = &self.inner.blocklist_store;
+        if let Some(file) = stored.get_legacy_file() {
+            let error = store.read_legacy_file(file).await.err()?;
+            *stored = StoredBlocklist::None;
+            return Some(error);
+        }
+        let mut levels = Levels::clone(stored.get_levels()?);
+        let reads = Vec::from_iter(levels.files.iter().map(|file| store.read_index(file)));
+        let errors: Vec<_> =
+            stream::iter(reads).buffered(CONCURRENT_READ_COUNT).map(Result::err).collect().await;
+        let mut is_readable = errors.iter().map(Option::is_none);
+        levels.files.retain(|_| is_readable.next() == Some(true));
+        *stored = StoredBlocklist::Levels(levels.into());
+        errors.into_iter().flatten().next()
     }
 }

@@ -14,6 +14,7 @@ use super::request::{Input, WriteRequest};
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
 use crate::TableSelector;
+use crate::blocklist::InputCheck;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 
@@ -116,7 +117,8 @@ impl TableWriter {
             let outcome = record.acknowledge_repeat(self, add_parameters(rows)).await;
             return key.make_refusal_final(tables, outcome).await;
         }
-        let blocklist = tables.load_blocklist(&pin.blocklist).await?;
+        let blocklist =
+            InputCheck::new(tables, &write.table, table_id, &pin.blocklist).await?;
         drop(pin);
         let batches = open_batches(schema.clone());
         let mut reader =

@@ -31,6 +31,7 @@ mod validation;
 mod write_lock;
 mod writer;
 
+pub(crate) use change::id_lookup::intersect_ids;
 pub(crate) use change::part::WriteFiles;
 pub(crate) use execution::MAX_CONFIRMATION_AGE;
 pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;

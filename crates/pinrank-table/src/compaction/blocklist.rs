@@ -1,45 +1,91 @@
-//! Moves the recent changes of a table's bars out of its snapshots and into a new bar file.
+//! Moves the recent changes of a table's bars out of its snapshots, and keeps their files in shape.
 
 use std::sync::Arc;
 
-use pinrank_core::blocking::run_blocking;
+use pinrank_catalog::FormatLevel;
 use pinrank_core::{FileRef, Result};
 
-use crate::commit::WriteFiles;
-use crate::{Blocklist, BlocklistEdit, Snapshot, Tables};
+use crate::blocklist::LevelLimits;
+use crate::commit::{Mutation, WriteFiles};
+use crate::{Blocklist, BlocklistEdit, Snapshot, TableSelector, TableWriter, Tables};
 
-const MIN_CHANGE_LIMIT: u64 = 256;
-const MIN_ID_LIMIT: u64 = 16 << 10;
-/// The limits grow with the file, so that a takedown causes at most this much rewriting.
-const FILE_BYTES_PER_CHANGE: u64 = 16 << 10;
-const FILE_BYTES_PER_ID: u64 = 1 << 10;
+const CHANGE_LIMIT: u64 = 256;
+const ID_LIMIT: u64 = 16 << 10;
+/// A file of format version 1 is rewritten whole, so the limits grow with it.
+const LEGACY_BYTES_PER_CHANGE: u64 = 16 << 10;
+const LEGACY_BYTES_PER_ID: u64 = 1 << 10;
+/// Bounds the memory of a step that moves changes into files.
+const MAX_MOVED_ID_COUNT: usize = 4 << 20;
+/// Continuous takedowns must not keep the caller from its other work.
+const MAX_STEP_COUNT: usize = 16;
 
-pub(super) fn needs_compaction(blocklist: &Blocklist) -> bool {
-    let file_bytes = blocklist.file.map_or(0, |file| file.length);
-    let id_count: u64 = blocklist.changes.iter().map(|change| change.ids.len() as u64).sum();
-    blocklist.changes.len() as u64 >= MIN_CHANGE_LIMIT + file_bytes / FILE_BYTES_PER_CHANGE
-        || id_count >= MIN_ID_LIMIT + file_bytes / FILE_BYTES_PER_ID
+impl TableWriter {
+    /// Compacts the bars of `table` if that is due. Each step is a commit.
+    pub(super) async fn compact_blocklist(
+        &self,
+        table: TableSelector<'_>,
+        head: &Snapshot,
+    ) -> Result<()> {
+        let (tables, mut blocklist) = (&self.context.tables, head.blocklist.clone());
+        for _ in 0..MAX_STEP_COUNT {
+            if !needs_compaction(tables, &blocklist) {
+                break;
+            }
+            self.commit_mutation(table, Mutation::CompactBlocklist).await?;
+            blocklist = tables.get_head(table.name).await?.blocklist.clone();
+        }
+        Ok(())
+    }
 }
 
-/// A file with all of `blocklist`.
+fn needs_compaction(tables: &Tables, blocklist: &Blocklist) -> bool {
+    let rewritten_file =
+        blocklist.stored.get_legacy_file().filter(|_| !uses_levels(tables, blocklist));
+    let file_bytes = rewritten_file.map_or(0, |file| file.length);
+    let id_count: u64 = blocklist.changes.iter().map(|change| change.ids.len() as u64).sum();
+    blocklist.changes.len() as u64 >= CHANGE_LIMIT + file_bytes / LEGACY_BYTES_PER_CHANGE
+        || id_count >= ID_LIMIT + file_bytes / LEGACY_BYTES_PER_ID
+        || (blocklist.stored.get_levels())
+            .is_some_and(|levels| !LevelLimits::DEFAULT.select_moved_files(levels).is_empty())
+}
+
+/// This node's format level can be stale.
+fn uses_levels(tables: &Tables, blocklist: &Blocklist) -> bool {
+    blocklist.stored.get_levels().is_some()
+        || tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3
+}
+
+/// New files that are equivalent to a part of `blocklist`.
 pub(crate) struct BlocklistCompaction {
     blocklist: Arc<Blocklist>,
-    pub file: FileRef,
+    edit: BlocklistEdit,
 }
 
 impl BlocklistCompaction {
     pub async fn write(tables: &Tables, files: &WriteFiles, snapshot: &Snapshot) -> Result<Self> {
-        let loaded = tables.load_blocklist(&snapshot.blocklist).await?;
-        let contents = run_blocking(move || loaded.encode_file()).await?;
-        Ok(Self {
-            blocklist: snapshot.blocklist.clone(),
-            file: files.get_upload().await?.write_file(contents).await?,
-        })
+        let (mut moved, mut id_count) = (Blocklist::clone(&snapshot.blocklist), 0);
+        moved.changes.retain(|change| {
+            id_count += change.ids.len();
+            id_count - change.ids.len() < MAX_MOVED_ID_COUNT
+        });
+        let (reader, upload) = (tables.open_blocklist(&moved).await?, files.get_upload().await?);
+        let edit = if uses_levels(tables, &moved) {
+            let edit = Box::pin(reader.merge_files(upload, LevelLimits::DEFAULT)).await?;
+            BlocklistEdit::Merge(edit.into())
+        } else {
+            let file = upload.write_file(reader.encode_legacy_file().await?).await?;
+            BlocklistEdit::Compact { file, change_count: moved.changes.len() }
+        };
+        Ok(Self { blocklist: snapshot.blocklist.clone(), edit })
+    }
+
+    pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
+        self.edit.list_files()
     }
 
     /// Returns the edit for `snapshot`, unless another compaction has committed.
     pub fn create_edit(&self, snapshot: &Snapshot) -> Option<BlocklistEdit> {
         snapshot.blocklist.list_changes_since(&self.blocklist)?;
-        Some(BlocklistEdit::Compact { file: self.file, change_count: self.blocklist.changes.len() })
+        snapshot.blocklist.list_files().eq(self.blocklist.list_files()).then(|| self.edit.clone())
     }
 }

@@ -114,9 +114,7 @@ impl TableWriter {
         for segments in patches::plan_patch_compactions(&head) {
             self.commit_mutation(table, Mutation::CompactPatches { segments }).await?;
         }
-        if blocklist::needs_compaction(&head.blocklist) {
-            self.commit_mutation(table, Mutation::CompactBlocklist).await?;
-        }
+        self.compact_blocklist(table, &head).await?;
         let newest = self.context.tables.get_head(table.name).await?;
         for segment_id in patches::plan_patch_rewrites(&head, &newest) {
             let (segments, packs) = (Some([segment_id].into()), BTreeSet::new());

@@ -32,7 +32,7 @@ impl UnmarkedErasures {
     /// lifting has no version and a bar file records none, so either may follow an erasure.
     pub fn get_min_restorable_version(&self, blocklist: &Blocklist) -> Option<u64> {
         let has_lifting = blocklist.changes.iter().any(|change| change.entry.is_none());
-        self.last_version.filter(|_| has_lifting || blocklist.file.is_some())
+        self.last_version.filter(|_| has_lifting || blocklist.has_stored_changes())
     }
 
     /// Returns the edits that store that limit in the marks: a mark, and a lifting of no IDs.

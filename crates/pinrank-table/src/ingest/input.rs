@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::budget::{Reservation, UploadBudget};
 use super::received_batch::{ReceivedBatch, SliceSize};
-use crate::LoadedBlocklist;
+use crate::blocklist::InputCheck;
 use crate::fingerprint::Fingerprint;
 use crate::segment::{count_list_items, run_cpu_task};
 
@@ -32,7 +32,7 @@ pub(super) enum InputEvent {
 
 pub(crate) struct InputReader<'a> {
     pub schema: Arc<TableSchema>,
-    blocklist: Option<LoadedBlocklist>,
+    blocklist: Option<InputCheck>,
     batches: BoxStream<'a, Result<RecordBatch>>,
     received: Option<ReceivedBatch>,
     budget: &'a UploadBudget,
@@ -66,7 +66,7 @@ pub(crate) struct InputSummary {
 impl<'a> InputReader<'a> {
     pub fn new(
         schema: Arc<TableSchema>,
-        blocklist: Option<LoadedBlocklist>,
+        blocklist: Option<InputCheck>,
         budget: &'a UploadBudget,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'a,
     ) -> Self {
@@ -142,8 +142,7 @@ impl<'a> InputReader<'a> {
     }
 
     async fn convert_batch(&mut self, batch: RecordBatch, byte_count: u64) -> Result<RecordBatch> {
-        let (schema, blocklist, first_row_index) =
-            (self.schema.clone(), self.blocklist.clone(), self.ids.len());
+        let (schema, first_row_index) = (self.schema.clone(), self.ids.len());
         let conversion = run_cpu_task(byte_count, move || {
             let rows = schema.normalize_columns(&batch, first_row_index)?;
             schema.check_no_records(batch.schema_ref(), &rows, is_reference_record)?;
@@ -151,28 +150,27 @@ impl<'a> InputReader<'a> {
             for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
                 fingerprint.add_column(field.name(), ids, values);
             }
-            let is_allowed = |&id: &i64| {
-                blocklist.as_ref().is_none_or(|blocklist| blocklist.find_entry(id).is_none())
-            };
-            let is_allowed = BooleanArray::from(Vec::from_iter(ids.iter().map(is_allowed)));
-            Ok((rows, fingerprint, is_allowed))
+            Ok((rows, fingerprint))
         });
-        let (rows, fingerprint, is_allowed) = conversion.await?;
+        let (rows, fingerprint) = conversion.await?;
         self.check_columns(&rows)?;
         self.check_item_counts(&rows)?;
         self.fingerprint += fingerprint;
         let ids = get_supplied_ids(&self.schema, &rows);
         self.ids.extend_from_slice(ids);
-        if is_allowed.false_count() == 0 {
+        let Some(blocklist) = &mut self.blocklist else { return Ok(rows) };
+        let barred_ids = Box::pin(blocklist.find_barred_ids(ids)).await?;
+        if barred_ids.is_empty() {
             return Ok(rows);
         }
-        self.barred_ids.extend(
-            ids.iter()
-                .zip(is_allowed.values())
-                .filter(|(_, is_allowed)| !is_allowed)
-                .map(|(id, _)| id),
-        );
-        Ok(filter_record_batch(&rows, &is_allowed)?)
+        self.barred_ids.extend(&barred_ids);
+        let schema = self.schema.clone();
+        run_cpu_task(byte_count, move || {
+            let ids = get_supplied_ids(&schema, &rows).iter();
+            let is_allowed = Vec::from_iter(ids.map(|id| barred_ids.binary_search(id).is_err()));
+            Ok(filter_record_batch(&rows, &BooleanArray::from(is_allowed))?)
+        })
+        .await
     }
 
     /// Refuses a repeated ID. Call it after the last batch.

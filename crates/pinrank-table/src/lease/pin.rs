@@ -7,7 +7,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TableId};
 
 use super::range::Registration;
-use crate::{LoadedBlocklist, Snapshot, Tables};
+use crate::{BlocklistReader, Snapshot, Tables};
 
 /// The version of a table that a request reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl Pin {
 
     /// Returns the bars that the snapshot may have rows of, if there can be any, and the last version
     /// whose takedowns bind this reader. A later takedown does not affect a running read or a lease.
-    pub async fn load_later_blocklist(&self) -> Result<Option<(LoadedBlocklist, u64)>> {
+    pub async fn load_later_blocklist(&self) -> Result<Option<(BlocklistReader, u64)>> {
         let SnapshotId { table_id, version, .. } = self.snapshot.id;
         if self.start_version <= version {
             return Ok(None);
@@ -83,7 +83,7 @@ impl Pin {
         if head.snapshot.blocklist.last_version <= version {
             return Ok(None);
         }
-        Ok(Some((self.tables.load_blocklist(&head.snapshot.blocklist).await?, self.start_version)))
+        Ok(Some((head.open_blocklist().await?, self.start_version)))
     }
 
     /// Returns the deadline of the lease that selected the snapshot, if there is one.

@@ -137,13 +137,9 @@ impl LogEntry {
     /// Iterates over the patch, key, bar and index files that the entry names, with repetitions.
     pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
-        let blocklist_files = self.blocklist_edits.iter().filter_map(|edit| match edit {
-            BlocklistEdit::Compact { file, .. } => Some(*file),
-            BlocklistEdit::Append(_) | BlocklistEdit::MarkErasure { .. } => None,
-        });
         patches
             .filter_map(|patch| patch.values.get_required_file())
-            .chain(blocklist_files)
+            .chain(self.blocklist_edits.iter().flat_map(BlocklistEdit::list_files))
             .chain(self.value_key)
             .chain(self.dropped_blobs.iter().flat_map(DroppedBlobEdit::list_files))
     }

@@ -208,7 +208,7 @@ impl Snapshot {
         self.segments
             .iter()
             .flat_map(|entry| entry.patches.list_files())
-            .chain(self.blocklist.file)
+            .chain(self.blocklist.list_files())
             .chain(self.value_key)
             .chain(self.dropped_blobs.list_files())
     }

@@ -1,5 +1,6 @@
 //! The bars of a dropped table outlive its collection, and no unreadable file loses them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use pinrank_storage::LiveFiles;
 use super::fixture::*;
 use super::gc::lose_file;
 use crate::keys::{REGISTRY_PREFIX, TableKeys};
-use crate::{BlocklistChange, BlocklistEdit, BlocklistEntry, Tables};
+use crate::{BlocklistChange, BlocklistEdit, BlocklistEntry, DroppedBlocklist, Tables};
 
 /// Too many IDs for a catalog value.
 const MANY_IDS: Range<i64> = 100..50_100;
@@ -30,9 +31,12 @@ async fn change_blocklist(cluster: &Cluster, ids: Range<i64>, is_barred: bool) -
 
 /// Returns the kept IDs, and the last version of the gap if there is one.
 async fn read_kept_ids(node: &Tables, id: TableId) -> Result<(Vec<i64>, Option<Option<u64>>)> {
-    let dropped = node.load_dropped_blocklist(TABLE, id).await?;
-    let ids = dropped.blocklist.list_entries().into_iter().map(|(id, _)| id).collect();
-    Ok((ids, dropped.gap.map(|gap| gap.last_version)))
+    let read_ids = |dropped: DroppedBlocklist| async move {
+        let records = dropped.blocklist.list_records_since(1).await?;
+        let ids = BTreeSet::from_iter(records.iter().map(|record| record.id));
+        Ok((Vec::from_iter(ids), dropped.gap.map(|gap| gap.last_version)))
+    };
+    node.read_dropped_blocklist(TABLE, id, read_ids).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,10 @@
 //! `take_down`, and the writes that must not undo it.
 
+use futures::{SinkExt, StreamExt};
 use pinrank_core::ErrorCode;
+use pinrank_table::{BlocklistRecord, DroppedBlocklist};
 
-use crate::harness::{Cluster, TABLE, create_rows, select_ids};
+use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 #[tokio::test(start_paused = true)]
@@ -33,7 +35,7 @@ async fn no_write_brings_back_a_barred_id_until_it_is_lifted() {
             );
         }
         assert_eq!(history.last().unwrap().0.barred_ids, [1, 2]);
-        assert_eq!(cluster.get_head().await.blocklist.file.is_some(), !other_ids.is_empty());
+        assert_eq!(cluster.get_head().await.blocklist.has_stored_changes(), !other_ids.is_empty());
         assert!(!cluster.stores_blob(&stale_rows[&1]).await, "a barred row was uploaded");
 
         // A new node reads the bars from a checkpoint.
@@ -61,6 +63,75 @@ async fn an_upsert_obeys_the_bars_at_its_commit() {
     assert_eq!(error.code, ErrorCode::Unavailable);
     assert!(error.message.contains("was lifted"), "{error}");
     assert!(cluster.read_head_rows().await.into_keys().eq([0, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_obeys_the_changes_that_move_into_files_before_its_commit() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    node.commit(Write::TakeDown(vec![1])).await;
+    let upsert =
+        node.pause_before_commit(node.commit(Write::Upsert(create_rows(0..5000, 0)))).await;
+    node.commit(Write::TakeDown(vec![2])).await;
+    for id in 5000..5256 {
+        node.commit(Write::TakeDown(vec![id])).await;
+    }
+    node.writer.compact(TABLE, false).await.unwrap();
+    assert!(cluster.get_head().await.blocklist.changes.is_empty());
+    assert_eq!(upsert.await.barred_ids, [1, 2]);
+    assert_eq!(cluster.read_head_rows().await.len(), 4998);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_outlives_the_bar_files_of_its_first_version() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let take_down = async |ids: std::ops::Range<i64>| {
+        node.commit(Write::TakeDown(ids.collect())).await;
+        node.writer.compact(TABLE, false).await.unwrap();
+    };
+    take_down(1..17_000).await;
+    let first_files = Vec::from_iter(cluster.get_head().await.blocklist.list_files());
+    let (other_node, rows) = (cluster.add_node(0).await, create_rows(0..3, 0));
+    let (mut sender, batches) = futures::channel::mpsc::channel(0);
+    let send_rows = async {
+        sender.send(create_batch(&create_rows([-1], 0))).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        take_down(17_000..34_000).await;
+        cluster.collect_old_versions().await;
+        assert!(cluster.storage.read_file(&first_files[0]).await.is_err());
+        sender.send(create_batch(&rows)).await.unwrap();
+        drop(sender);
+    };
+    let upsert = other_node.writer.upsert(create_command(None), batches.map(Ok));
+    assert_eq!(tokio::join!(upsert, send_rows).0.unwrap().barred_ids, [1, 2]);
+    assert!(!cluster.stores_blob(&rows[&1]).await, "a barred row was uploaded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bar_files_and_later_changes_outlive_their_table() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    node.commit(Write::TakeDown((1..17_000).collect())).await;
+    node.writer.compact(TABLE, false).await.unwrap();
+    node.commit(Write::LiftTakedown(vec![1])).await;
+    node.commit(Write::TakeDown(vec![0, 2])).await;
+    let table_id = cluster.tables.drop_table(TABLE).await.unwrap();
+    let read_ids = |DroppedBlocklist { blocklist, gap }| async move {
+        assert!(gap.is_none());
+        assert_eq!(blocklist.count_ids().await?, 16_999);
+        assert_eq!(blocklist.find_records([0, 1, 2].into()).await?.len(), 2);
+        let records = blocklist.read_page(&mut BlocklistRecord::select_all(), usize::MAX).await?;
+        Ok(Vec::from_iter(records.iter().map(|record| record.id)))
+    };
+    for _ in 0..2 {
+        let tables = cluster.add_node(0).await.tables;
+        let ids = tables.read_dropped_blocklist(TABLE, table_id, read_ids).await.unwrap();
+        assert!(ids.into_iter().eq([0].into_iter().chain(2..17_000)));
+        tables.collect_dropped_tables().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    // The files and the changes, in two orders each.
+    assert_eq!(cluster.list_live_files().await.len(), 4);
+    cluster.tables.discard_dropped_blocklist(TABLE, table_id).await.unwrap();
+    assert_eq!(cluster.list_live_files().await, []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -110,7 +110,7 @@ async fn a_takedown_of_barred_ids_creates_no_version() {
         }
     }
     let head = cluster.get_head().await;
-    assert!(head.blocklist.file.is_some());
+    assert!(head.blocklist.has_stored_changes());
     assert_eq!(node.commit(Write::TakeDown(vec![-1, 1])).await.version, head.id.version + 1);
 }
 

@@ -3,15 +3,14 @@
 //! Omitting the row would be a silently wrong answer. The decision uses only the row's ID: a refusal
 //! that depended on its values would reveal them. See journal/barred-reads.md.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::blocking::run_blocking;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_rpc::{Caller, Role};
-use pinrank_table::{LoadedBlocklist, Pin, RowSource, Snapshot};
+use pinrank_table::{BlocklistReader, BlocklistRecord, Pin, RowSource, Snapshot};
 
 use pinrank_search::scatter::SearchCluster;
 
@@ -20,7 +19,7 @@ const CHUNK_ID_COUNT: usize = 4096;
 
 /// The bars that bind one read, and the last version whose takedowns do. The default has none.
 #[derive(Default)]
-pub(super) struct BarredRows(Option<(LoadedBlocklist, u64)>);
+pub(super) struct BarredRows(Option<(BlocklistReader, u64)>);
 
 impl BarredRows {
     /// It costs no I/O for an admin, for the latest version, or for a lease taken on the latest.
@@ -47,26 +46,28 @@ impl BarredRows {
         // The snapshot has no row of an earlier takedown.
         let versions = snapshot.id.version + 1..=last_version;
         let (schema, filter) = (snapshot.schema.clone(), request.filter.clone());
-        let (ids, vector_ids) = (request.ids.clone(), request.vector_ids.clone());
-        let (mut ids, mut chunks) = run_blocking(move || {
+        let parse_filter = move || {
             let predicate = filter.map(|filter| Predicate::parse(&filter, &schema)).transpose()?;
-            let predicate =
-                predicate.map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]));
-            let mut chunks = BarredIdChunks { blocklist, versions, predicate, next_index: None };
-            let mut ids = match ids {
-                Some(ids) => chunks.filter_ids(chunks.select_barred_ids(ids))?,
-                None => chunks.read_chunk(0)?,
-            };
-            ids.extend(chunks.select_barred_ids(vector_ids.unwrap_or_default()));
-            Ok((sort_ids(ids), chunks))
-        })
-        .await?;
-        loop {
-            check_ids(search, snapshot, &ids).await?;
-            let Some(index) = chunks.next_index else { return Ok(()) };
-            (ids, chunks) =
-                run_blocking(move || Ok((sort_ids(chunks.read_chunk(index)?), chunks))).await?;
+            Ok(predicate
+                .map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]).into()))
+        };
+        let predicate = run_blocking(parse_filter).await?;
+        let find_records = async |ids: &Option<Vec<i64>>| {
+            let ids = ids.clone().unwrap_or_default();
+            let ids = run_blocking(move || Ok(sort_ids(ids).into())).await?;
+            let mut records = blocklist.find_records(ids).await?;
+            records.retain(|record| versions.contains(&record.version));
+            Ok::<_, Error>(records)
+        };
+        let mut ids = select_ids(find_records(&request.ids).await?, predicate.clone()).await?;
+        ids.extend(find_records(&request.vector_ids).await?.iter().map(|record| record.id));
+        check_ids(search, snapshot, &sort_ids(ids)).await?;
+        let mut range = BlocklistRecord::select_versions(versions.clone());
+        while request.ids.is_none() && !range.is_empty() {
+            let records = blocklist.read_page(&mut range, CHUNK_ID_COUNT).await?;
+            check_ids(search, snapshot, &select_ids(records, predicate.clone()).await?).await?;
         }
+        Ok(())
     }
 }
 
@@ -91,33 +92,18 @@ fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
     ids
 }
 
-/// The IDs that one of `versions` barred and that `predicate`, which reads no other column, accepts.
-struct BarredIdChunks {
-    blocklist: LoadedBlocklist,
-    versions: RangeInclusive<u64>,
-    predicate: Option<Predicate>,
-    /// The start of the next chunk, if there is one.
-    next_index: Option<usize>,
-}
-
-impl BarredIdChunks {
-    fn read_chunk(&mut self, start_index: usize) -> Result<Vec<i64>> {
-        let entries = self.blocklist.iter_barred_ids(&self.versions, start_index);
-        let (ids, next_indexes): (_, Vec<_>) = entries.take(CHUNK_ID_COUNT).unzip();
-        self.next_index = next_indexes.get(CHUNK_ID_COUNT - 1).copied();
-        self.filter_ids(ids)
-    }
-
-    fn select_barred_ids(&self, mut ids: Vec<i64>) -> Vec<i64> {
-        ids.retain(|&id| self.blocklist.is_barred_by(id, &self.versions));
-        ids
-    }
-
-    fn filter_ids(&self, ids: Vec<i64>) -> Result<Vec<i64>> {
-        let Some(predicate) = &self.predicate else { return Ok(ids) };
+/// Returns the IDs of `records` that `predicate`, which reads no other column, accepts, ascending.
+async fn select_ids(
+    records: Vec<BlocklistRecord>,
+    predicate: Option<Arc<Predicate>>,
+) -> Result<Vec<i64>> {
+    run_computation(!records.is_empty(), move || {
+        let ids = sort_ids(records.iter().map(|record| record.id).collect());
+        let Some(predicate) = predicate.filter(|_| !ids.is_empty()) else { return Ok(ids) };
         let ids = Int64Array::from(ids);
         let matches =
             predicate.evaluate(&predicate.create_batch(&[Arc::new(ids.clone())], ids.len())?)?;
         Ok(matches.set_indices().map(|index| ids.value(index)).collect())
-    }
+    })
+    .await
 }

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::Result;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use tokio::time::timeout;
 
 use super::id_lookup::intersect_ids;
-use crate::segment::run_cpu_task;
-use crate::{Blocklist, Tables};
+use crate::commit::request::sort_ids;
+use crate::{Blocklist, BlocklistReader, BlocklistRecord, Tables};
 
-/// The longest wait of a takedown for a bar file that is not in memory.
+/// The longest wait of a takedown for bar files that are not in memory.
 const BLOCKLIST_FILE_TIMEOUT: Duration = Duration::from_millis(100);
+/// Looking up this many IDs again costs less than listing the new bars.
+const MAX_REPEATED_ID_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(in crate::commit) struct BarredIds {
@@ -21,6 +24,9 @@ pub(in crate::commit) struct BarredIds {
     /// The bars of the last rebase.
     blocklist: Arc<Blocklist>,
     pub ids: BTreeSet<i64>,
+    /// The [`Blocklist::last_version`] of the last lookup, and its result. Unlike those of a rebase,
+    /// its bars were committed.
+    last_lookup: Option<(u64, Vec<i64>)>,
 }
 
 impl BarredIds {
@@ -28,7 +34,7 @@ impl BarredIds {
         Self { id_lists, ..Self::default() }
     }
 
-    /// Finds the barred ones of `ids`, or none if the bar file is late. A takedown must commit while
+    /// Finds the barred ones of `ids`, or none if a bar file is late. A takedown must commit while
     /// no fetch worker answers, and barring an ID again is harmless.
     pub async fn find_known_ids(
         ids: &Arc<[i64]>,
@@ -37,7 +43,7 @@ impl BarredIds {
     ) -> Self {
         let (mut barred, blocklist, tables) =
             (Self::new(vec![ids.clone()]), blocklist.clone(), tables.clone());
-        // The task outlives the timeout, so that the next takedown finds the file in memory.
+        // The task outlives the timeout, so that the next takedown finds the filters in memory.
         let task =
             tokio::spawn(async move { barred.prepare(&blocklist, &tables).await.map(|()| barred) });
         match timeout(BLOCKLIST_FILE_TIMEOUT, task).await {
@@ -46,7 +52,7 @@ impl BarredIds {
         }
     }
 
-    /// Moves to `blocklist` and returns true, unless that needs their file.
+    /// Moves to `blocklist` and returns true, unless that needs their files.
     pub fn rebase(&mut self, blocklist: &Arc<Blocklist>) -> bool {
         if self.id_lists.is_empty() || Arc::ptr_eq(&self.blocklist, blocklist) {
             return true;
@@ -70,14 +76,44 @@ impl BarredIds {
         if self.rebase(blocklist) {
             return Ok(());
         }
-        let (loaded, id_lists) = (tables.load_blocklist(blocklist).await?, self.id_lists.clone());
-        let byte_count = id_lists.iter().map(|ids| size_of_val(&**ids) as u64).sum();
-        let find_barred = move || {
-            let ids = id_lists.iter().flat_map(|ids| ids.iter().copied());
-            Ok(ids.filter(|&id| loaded.find_entry(id).is_some()).collect())
-        };
-        (self.ids, self.blocklist) =
-            (run_cpu_task(byte_count, find_barred).await?, blocklist.clone());
+        let reader = tables.open_blocklist(blocklist).await?;
+        let mut ids = Vec::new();
+        for candidates in self.list_candidates(&reader).await? {
+            ids.extend(Box::pin(reader.find_records(candidates)).await?.iter().map(|bar| bar.id));
+        }
+        let collect_ids = move || Ok((BTreeSet::from_iter(ids.iter().copied()), ids));
+        let is_expensive = self.count_written_ids() > MAX_REPEATED_ID_COUNT;
+        (self.ids, ids) = run_computation(is_expensive, collect_ids).await?;
+        (self.last_lookup, self.blocklist) =
+            (Some((blocklist.last_version, ids)), blocklist.clone());
         Ok(())
+    }
+
+    fn count_written_ids(&self) -> usize {
+        self.id_lists.iter().map(|ids| ids.len()).sum()
+    }
+
+    /// Returns sorted lists that include each barred ID of the write. After the first lookup, a large
+    /// write needs only the IDs that were barred then or since. Otherwise it could take longer to
+    /// look up than takedowns need to cause the next compaction.
+    async fn list_candidates(&mut self, reader: &BlocklistReader) -> Result<Vec<Arc<[i64]>>> {
+        let (id_lists, id_count) = (self.id_lists.clone(), self.count_written_ids());
+        let Some((version, mut ids)) =
+            self.last_lookup.take().filter(|_| id_count > MAX_REPEATED_ID_COUNT)
+        else {
+            return Ok(id_lists);
+        };
+        let mut range = BlocklistRecord::select_versions(version + 1..=u64::MAX);
+        let records = Box::pin(reader.read_page(&mut range, id_count / 4)).await?;
+        if !range.is_empty() {
+            return Ok(id_lists);
+        }
+        run_blocking(move || {
+            let new_ids = sort_ids(records.iter().map(|record| record.id).collect());
+            let shared = id_lists.iter().flat_map(|ids| intersect_ids(&new_ids, ids));
+            ids.extend(shared.map(|(index, _)| new_ids[index]));
+            Ok(vec![sort_ids(ids)])
+        })
+        .await
     }
 }

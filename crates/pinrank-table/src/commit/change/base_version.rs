@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
 
 use super::matches::RowMatches;
+use crate::commit::request::sort_ids;
 use crate::commit::{RowAddress, RowSource, SliceReader, TableWriter};
 use crate::fingerprint::hash_stored_rows;
 use crate::segment::get_ids;
@@ -255,8 +256,11 @@ impl BaseVersion {
                 }
             }
             if rows.has_filter && !old.is_empty() {
-                let blocklist = self.pin.tables().load_blocklist(&rows.snapshot.blocklist).await?;
-                barred_hashes.extend(old.extract_if(|&id, _| blocklist.find_entry(id).is_some()));
+                let blocklist = self.pin.tables().open_blocklist(&rows.snapshot.blocklist).await?;
+                let records =
+                    blocklist.find_records(sort_ids(old.keys().copied().collect())).await?;
+                barred_hashes
+                    .extend(records.iter().filter_map(|record| old.remove_entry(&record.id)));
             }
             if let Some(id) = find_changed_id(self.pin.tables().storage(), &old, &new).await? {
                 let version = rows.snapshot.id.version;

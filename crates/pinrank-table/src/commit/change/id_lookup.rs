@@ -50,10 +50,7 @@ impl SegmentIds {
 
 /// Iterates over the indexes of the IDs that two sorted lists share. It takes logarithmic time if
 /// one list is short, and linear time otherwise.
-pub(in crate::commit) fn intersect_ids(
-    left: &[i64],
-    right: &[i64],
-) -> impl Iterator<Item = (usize, usize)> {
+pub(crate) fn intersect_ids(left: &[i64], right: &[i64]) -> impl Iterator<Item = (usize, usize)> {
     fn skip_below(ids: &[i64], start: usize, bound: i64) -> usize {
         let mut step = 1;
         while ids.get(start + step).is_some_and(|&id| id < bound) {

@@ -289,7 +289,7 @@ impl Change {
             }
             TableEdit::Blocklist(compaction) => {
                 entry.blocklist_edits.extend(compaction.create_edit(snapshot));
-                proposal.auxiliary_files.push(compaction.file);
+                proposal.auxiliary_files.extend(compaction.list_files());
             }
         }
         let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());

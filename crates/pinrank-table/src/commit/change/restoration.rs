@@ -9,6 +9,7 @@ use pinrank_core::{Error, Result};
 use super::matches::RowMatches;
 use super::proposal::Proposal;
 use crate::commit::TableWriter;
+use crate::commit::request::sort_ids;
 use crate::gc::UnmarkedErasures;
 use crate::keys::TableKeys;
 use crate::{Blocklist, LogEntry, Pin, Snapshot};
@@ -41,17 +42,10 @@ impl Restoration {
         let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
         let mut ids = Arc::default();
         if head.blocklist.last_version > source.id.version {
-            let (blocklist, version) =
-                (tables.load_blocklist(&head.blocklist).await?, source.id.version);
-            let list_later_ids = move || {
-                Ok(blocklist
-                    .list_entries()
-                    .into_iter()
-                    .filter(|(_, entry)| entry.version > version)
-                    .map(|(id, _)| id)
-                    .collect())
-            };
-            ids = run_blocking(list_later_ids).await?;
+            let blocklist = tables.open_blocklist(&head.blocklist).await?;
+            let records = blocklist.list_records_since(source.id.version + 1).await?;
+            let list_ids = move || Ok(sort_ids(records.iter().map(|record| record.id).collect()));
+            ids = run_blocking(list_ids).await?;
         }
         let mut matches = RowMatches::select_ids(ids);
         matches.prepare(source, writer).await?;

@@ -1,0 +1,55 @@
+//! Finds the barred IDs in the rows of an upload, which must not store their values.
+
+use std::sync::Arc;
+
+use pinrank_core::{Result, TableId};
+
+use super::{Blocklist, BlocklistReader};
+use crate::segment::run_cpu_task;
+use crate::{SnapshotSelector, TableSelector, Tables};
+
+/// It holds no pin, because a slow client would keep garbage from being collected.
+pub(crate) struct InputCheck {
+    tables: Tables,
+    table_name: String,
+    table_id: TableId,
+    reader: BlocklistReader,
+}
+
+impl InputCheck {
+    /// `blocklist` is that of the latest version, which must be pinned during the call.
+    pub async fn new(
+        tables: &Tables,
+        table_name: &str,
+        table_id: TableId,
+        blocklist: &Blocklist,
+    ) -> Result<Self> {
+        let reader = tables.open_blocklist(blocklist).await?;
+        Ok(Self { tables: tables.clone(), table_name: table_name.to_owned(), table_id, reader })
+    }
+
+    /// Returns those of `ids` that are barred in the first version or a later one, ascending.
+    pub async fn find_barred_ids(&mut self, ids: &[i64]) -> Result<Vec<i64>> {
+        if self.reader.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut ids = ids.to_vec();
+        let ids: Arc<[i64]> = run_cpu_task(size_of_val(&*ids) as u64, move || {
+            ids.sort_unstable();
+            ids.dedup();
+            Ok(ids.into())
+        })
+        .await?;
+        let records = match self.reader.find_records(ids.clone()).await {
+            Ok(records) => records,
+            // A file may have been replaced and collected.
+            Err(_) => {
+                let table = TableSelector::with_id(&self.table_name, self.table_id);
+                let pin = self.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+                self.reader = self.tables.open_blocklist(&pin.snapshot().blocklist).await?;
+                self.reader.find_records(ids).await?
+            }
+        };
+        Ok(records.iter().map(|record| record.id).collect())
+    }
+}
