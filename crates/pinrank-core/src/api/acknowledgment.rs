@@ -33,19 +33,11 @@ pub struct Acknowledgment {
 }
 
 impl Acknowledgment {
-    /// Counts and lists the absent `ids`, which are ascending.
-    pub fn set_absent_ids(&mut self, ids: &[i64]) {
-        (self.absent_count, self.absent_ids) = summarize_ids(ids);
-    }
-
     /// Counts and lists the barred `ids`, which are ascending.
     pub fn set_barred_ids(&mut self, ids: &[i64]) {
-        (self.barred_count, self.barred_ids) = summarize_ids(ids);
+        self.barred_count = ids.len() as u64;
+        self.barred_ids = ids[..ids.len().min(MAX_LISTED_IDS)].to_vec();
     }
-}
-
-fn summarize_ids(ids: &[i64]) -> (u64, Vec<i64>) {
-    (ids.len() as u64, ids[..ids.len().min(MAX_LISTED_IDS)].to_vec())
 }
 
 fn is_zero(count: &u64) -> bool {

@@ -107,7 +107,10 @@ impl RowSource for SearchCluster {
         let traffic_class = if is_small { TrafficClass::IdLookup } else { TrafficClass::BulkScan };
         let request = ScatterRequest { snapshot, shards, traffic_class };
         let replies = self.state.id_lookups.cover_shards(request, create_part).await?;
-        let rows = replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup();
+        let sort_rows = move || {
+            Ok(replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup())
+        };
+        let rows = run_bulk_computation(!is_small, sort_rows).await?;
         let locate_row = |(id, index, position): (i64, u32, u32)| {
             (
                 id,

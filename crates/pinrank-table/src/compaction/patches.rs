@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use pinrank_core::api::RowSelector;
 use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
@@ -14,8 +15,8 @@ use crate::log::MAX_INLINE_BYTES;
 use crate::patch::sort_by_id;
 use crate::segment::{count_array_bytes, run_cpu_task};
 use crate::{
-    MAX_SEGMENT_BYTES, Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot,
-    WriterContext,
+    MAX_SEGMENT_BYTES, Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, SegmentValues,
+    Snapshot, WriterContext,
 };
 
 /// Every node holds the patch lists of all segments, and a checkpoint stores them.
@@ -149,11 +150,34 @@ fn divide_into_jobs(segments: impl Iterator<Item = (FileId, usize)>) -> Vec<Vec<
     jobs
 }
 
-/// Returns the live rows that the patches of `entry` after `kept_count` set.
+/// Returns the live rows that the patches of `entry` after `kept_count` may set.
 fn list_positions(entry: &SegmentEntry, kept_count: usize) -> RoaringBitmap {
     let replaced = entry.patches[kept_count..].iter();
     replaced.fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
         - &*entry.deleted
+}
+
+/// Returns the live rows that `patches` of `entry` set.
+async fn read_positions(
+    context: &WriterContext,
+    snapshot: &Snapshot,
+    entry: &SegmentEntry,
+    patches: &[Arc<Patch>],
+) -> Result<RoaringBitmap> {
+    let mut positions = RoaringBitmap::new();
+    for patch in patches {
+        let PatchValues::SparseFile(file) = patch.values else {
+            positions |= &patch.positions;
+            continue;
+        };
+        let values = context.tables.patch_files().read_file(file).await?;
+        let ids = SegmentValues::get_file_ids(&snapshot.schema, &values)?.unwrap_or_default();
+        let (segments, selector) = ([entry.segment], RowSelector::Ids(ids.to_vec()));
+        for found in context.row_source.find_rows(snapshot, &segments, &selector).await? {
+            positions |= found & &patch.positions;
+        }
+    }
+    Ok(positions - &*entry.deleted)
 }
 
 /// Returns the ID and `columns` of the rows at `addresses`, ordered by ID, unless they exceed
@@ -206,7 +230,7 @@ impl PatchCompaction {
             let replaced = &entry.patches[kept_count..];
             let columns = BTreeSet::from_iter(replaced.iter().flat_map(|patch| &patch.columns));
             let columns = Vec::from_iter(columns.into_iter().copied());
-            let positions = list_positions(entry, kept_count);
+            let positions = read_positions(context, snapshot, entry, replaced).await?;
             let mut patch = None;
             if !positions.is_empty() {
                 let addresses =
@@ -217,11 +241,14 @@ impl PatchCompaction {
                     continue;
                 };
                 let upload = files.get_copy_upload(&context.tables, snapshot).await?;
-                patch = Some(Patch::new(
-                    positions,
-                    columns,
-                    PatchValues::write_file(rows, upload).await?,
-                ));
+                let is_sparse =
+                    replaced.iter().any(|patch| matches!(patch.values, PatchValues::SparseFile(_)));
+                patch = Some(match PatchValues::write_file(rows, upload).await? {
+                    PatchValues::File(file) if is_sparse => {
+                        Patch::create_sparse(&entry.segment, columns, file)
+                    }
+                    values => Patch::new(positions, columns, values),
+                });
             }
             compactions.push(Self { entry: entry.clone(), kept_count, patch });
         }

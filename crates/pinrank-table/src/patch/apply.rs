@@ -80,7 +80,7 @@ fn plan_reads<'a>(
         }));
         for patch in patches.iter().rev() {
             let is_set = |index: &usize| patch.columns.contains(&columns[*index]);
-            if !pending.iter().any(is_set) || !patch.positions.contains(position) {
+            if !pending.iter().any(is_set) || !patch.get_positions().contains(position) {
                 continue;
             }
             let read_index =

@@ -15,7 +15,7 @@ mod values;
 
 use std::sync::{Arc, OnceLock};
 
-use pinrank_core::{FileRef, Result, TableSchema};
+use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use roaring::RoaringBitmap;
 
 pub use self::apply::{apply_patches, get_patch_column};
@@ -24,11 +24,12 @@ pub(crate) use self::patched_segment::PatchedSegment;
 pub use self::segment_values::{SegmentValues, ValueIndex};
 pub use self::values::{PatchFiles, PatchValues};
 pub(crate) use self::values::{select_values, sort_by_id};
+use crate::SegmentRef;
 
 /// Sets narrow columns of some rows of one segment.
 #[derive(Debug)]
 pub struct Patch {
-    /// The rows. Some may be deleted.
+    /// The rows. Some may be deleted, and [`PatchValues::SparseFile`] sets only some.
     pub positions: RoaringBitmap,
     /// The indexes of the columns. `values` may hold more.
     pub columns: Vec<usize>,
@@ -36,12 +37,33 @@ pub struct Patch {
     pub values: PatchValues,
     /// The decoded `values`, unless they are in a file.
     inline_values: OnceLock<SegmentValues>,
+    /// Those of `positions` that a sparse file sets. Only a node that reads the file knows them.
+    sparse_positions: OnceLock<Arc<RoaringBitmap>>,
 }
 
 impl Patch {
     /// Creates a patch, without I/O.
     pub fn new(positions: RoaringBitmap, columns: Vec<usize>, values: PatchValues) -> Arc<Self> {
-        Arc::new(Self { positions, columns, values, inline_values: OnceLock::new() })
+        let (inline_values, sparse_positions) = Default::default();
+        Arc::new(Self { positions, columns, values, inline_values, sparse_positions })
+    }
+
+    /// Creates the patch of those rows of `segment` whose IDs are in `file`.
+    pub(crate) fn create_sparse(
+        segment: &SegmentRef,
+        columns: Vec<usize>,
+        file: FileRef,
+    ) -> Arc<Self> {
+        let mut positions = RoaringBitmap::new();
+        positions.insert_range(0..segment.row_count);
+        positions.optimize();
+        Self::new(positions, columns, PatchValues::SparseFile(file))
+    }
+
+    /// Returns the rows that the patch sets. Before [`PatchList::resolve_sparse_patches`], it can
+    /// include others, and reading their values fails.
+    pub fn get_positions(&self) -> &RoaringBitmap {
+        self.sparse_positions.get().map_or(&self.positions, |positions| positions)
     }
 
     fn sets_any_column(&self, columns: &[usize]) -> bool {
@@ -84,7 +106,28 @@ impl PatchList {
         let differing = self[common_count..].iter().chain(&other[common_count..]);
         differing
             .filter(|patch| patch.sets_any_column(columns))
-            .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
+            .fold(RoaringBitmap::new(), |positions, patch| positions | patch.get_positions())
+    }
+
+    /// Records which rows the sparse files set. `find_positions` returns [`ValueIndex::list_positions`]
+    /// for a file's values in the list's segment, if they are loaded.
+    pub fn resolve_sparse_patches(
+        &self,
+        find_positions: impl Fn(FileId) -> Option<Arc<RoaringBitmap>>,
+    ) {
+        for patch in self.iter().filter(|patch| patch.sparse_positions.get().is_none()) {
+            if let PatchValues::SparseFile(file) = patch.values
+                && let Some(positions) = find_positions(file.id)
+            {
+                patch.sparse_positions.get_or_init(|| {
+                    let is_covered = |(min, max)| patch.positions.contains_range(min..=max);
+                    match positions.min().zip(positions.max()).is_none_or(is_covered) {
+                        true => positions,
+                        false => Arc::new(&*positions & &patch.positions),
+                    }
+                });
+            }
+        }
     }
 
     /// Iterates over the files that hold the values or their keys. A file may appear more than once.

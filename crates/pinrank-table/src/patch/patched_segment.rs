@@ -48,6 +48,7 @@ impl PatchedSegment {
             self.values.insert(file.id, Arc::new(run_cpu_task(file.length, select).await?));
         }
         self.values.retain(|id, _| patches.list_value_files().any(|file| file.id == *id));
+        patches.resolve_sparse_patches(|id| self.values[&id].index.list_positions());
         self.patches = patches.clone();
         Ok(())
     }
@@ -85,7 +86,7 @@ impl PatchedSegment {
             for patch in self.patches.iter().rev().filter(|patch| patch.columns.contains(&column)) {
                 let Some(file) = patch.values.get_file() else { continue };
                 let patched =
-                    unpatched.extract_if(.., |position| patch.positions.contains(*position));
+                    unpatched.extract_if(.., |position| patch.get_positions().contains(*position));
                 let (values, rows) = self.values[&file.id].locate_rows(&Vec::from_iter(patched))?;
                 bit_count += count_value_bits(get_patch_column(&values, &fields[column])?, rows);
             }

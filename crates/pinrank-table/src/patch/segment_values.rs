@@ -6,6 +6,7 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use pinrank_core::{Error, Result, TableSchema};
+use roaring::RoaringBitmap;
 
 /// The values that a patch file has for the IDs of one segment. They depend on no version, so they
 /// can be selected before their write commits.
@@ -98,6 +99,13 @@ impl ValueIndex {
             }
         };
         positions.iter().map(find_row).collect()
+    }
+
+    /// Returns the positions that have values, or `None` if all do.
+    pub fn list_positions(&self) -> Option<Arc<RoaringBitmap>> {
+        let Self::SomeRows(positions) = self else { return None };
+        let positions = RoaringBitmap::from_sorted_iter(positions.iter().copied());
+        Some(Arc::new(positions.expect("the positions ascend")))
     }
 
     /// Returns the approximate allocated size.

@@ -52,6 +52,9 @@ pub enum PatchValues {
         /// The encrypted form of [`Self::Inline`].
         ciphertext: Bytes,
     },
+    /// In a file that may lack some of the patch's rows, which it then leaves unchanged. So the patch
+    /// can name all rows of its segment, which takes a few bytes. It requires format level 1.
+    SparseFile(FileRef),
 }
 
 impl PatchValues {
@@ -113,6 +116,7 @@ impl PatchValues {
         match self {
             Self::Inline(_) | Self::Encrypted { .. } => unreachable!("inline values have no file"),
             Self::File(_) => Self::File(file),
+            Self::SparseFile(_) => Self::SparseFile(file),
         }
     }
 
@@ -128,7 +132,7 @@ impl PatchValues {
     pub fn get_file(&self) -> Option<FileRef> {
         match self {
             Self::Inline(_) | Self::Encrypted { .. } => None,
-            Self::File(file) => Some(*file),
+            Self::File(file) | Self::SparseFile(file) => Some(*file),
         }
     }
 }
@@ -163,7 +167,9 @@ impl PatchFiles {
             PatchValues::Encrypted { key_file, ciphertext } => {
                 decode_values(self.read_key(*key_file).await?.decrypt(ciphertext)?)
             }
-            &PatchValues::File(file) => self.read_cached_file(file).await,
+            &(PatchValues::File(file) | PatchValues::SparseFile(file)) => {
+                self.read_cached_file(file).await
+            }
         }
     }
 

@@ -111,6 +111,7 @@ async fn bar_files_and_later_changes_outlive_their_table() {
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     node.commit(Write::TakeDown((1..17_000).collect())).await;
     node.writer.compact(TABLE, false).await.unwrap();
+    cluster.collect_old_versions().await;
     node.commit(Write::LiftTakedown(vec![1])).await;
     node.commit(Write::TakeDown(vec![0, 2])).await;
     let table_id = cluster.tables.drop_table(TABLE).await.unwrap();

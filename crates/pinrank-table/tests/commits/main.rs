@@ -11,6 +11,7 @@ mod history;
 mod idle_tables;
 mod import_progress;
 mod import_records;
+mod large_merges;
 mod late_copies;
 mod model;
 mod outcomes;

@@ -98,7 +98,7 @@ impl PartSegments {
             // Inline values are too short to matter.
             let patches = (self.patch_lists[segment_index].iter())
                 .filter(|patch| patch.columns.iter().any(|column| columns.contains(column)))
-                .filter_map(|patch| Some((patch.values.get_file()?.id, &patch.positions)));
+                .filter_map(|patch| Some((patch.values.get_file()?.id, patch.get_positions())));
             let patches = Vec::from_iter(patches);
             for &index in indexes {
                 let position = rows[index].1;

@@ -81,7 +81,7 @@ impl KeyReader<'_> {
         let (column_index, mut groups) = (column.column.column_index(), Vec::new());
         for patch in self.patches.iter().rev().filter(|patch| patch.columns.contains(&column_index))
         {
-            let positions = &unpatched & &patch.positions;
+            let positions = &unpatched & patch.get_positions();
             unpatched -= &positions;
             match patch.values.get_file() {
                 Some(file) => groups.push((positions, ValueSource::PatchFile(file.id))),

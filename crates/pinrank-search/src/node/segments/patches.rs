@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use pinrank_client::measure_rows;
 use pinrank_core::{Error, FileId, Result};
 use pinrank_table::{PatchList, SegmentValues};
+use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::bounded_gather::measure_largest_value;
@@ -42,6 +43,8 @@ struct Entry {
     location: Location,
     size: MovableValues,
     max_row_bytes: usize,
+    /// The rows that have values, unless all do.
+    positions: Option<Arc<RoaringBitmap>>,
     /// Each [`PatchPin`] of the values has a clone.
     token: Arc<()>,
     last_use_time: Instant,
@@ -71,6 +74,7 @@ impl SegmentPatches {
     /// Pins the values of `patches`, the segment's list in `version`, if all are loaded.
     pub fn pin_values(&self, patches: &PatchList, version: u64) -> Option<PatchPin> {
         let state = &mut *self.state.lock();
+        patches.resolve_sparse_patches(|id| state.entries.get(&id)?.positions.clone());
         if state.newest_list == *patches {
             state.newest_version = state.newest_version.max(version);
             return Some(state.newest_pin.clone());
@@ -108,12 +112,14 @@ impl SegmentPatches {
     pub fn insert_values(&self, file_id: FileId, values: SegmentValues) -> usize {
         let (byte_count, row_count) =
             (values.batch.get_array_memory_size(), values.batch.num_rows());
+        let positions = values.index.list_positions();
         let total_bytes = byte_count + values.index.memory_bytes();
         let max_row_bytes = values.batch.columns().iter().map(measure_largest_value).sum();
         self.state.lock().entries.entry(file_id).or_insert(Entry {
             location: Location::Memory(Arc::new(values)),
             size: MovableValues { file_id, byte_count, row_count },
             max_row_bytes,
+            positions,
             token: Arc::default(),
             last_use_time: Instant::now(),
             has_been_pinned: false,
@@ -169,7 +175,10 @@ impl SegmentPatches {
             Location::Memory(values) => entry.size.byte_count + values.index.memory_bytes(),
             Location::File(file) => file.memory_bytes(),
         };
-        self.state.lock().entries.values().map(count_bytes).sum()
+        let count_position_bytes =
+            |entry: &Entry| entry.positions.as_deref().map_or(0, RoaringBitmap::serialized_size);
+        let state = self.state.lock();
+        state.entries.values().map(|entry| count_bytes(entry) + count_position_bytes(entry)).sum()
     }
 
     pub fn list_files(&self) -> Vec<FileId> {

@@ -1,15 +1,15 @@
 //! The IDs of a write that are barred, kept current as other writes commit.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::Result;
-use pinrank_core::blocking::{run_blocking, run_computation};
+use pinrank_core::blocking::run_blocking;
 use tokio::time::timeout;
 
 use super::id_lookup::intersect_ids;
 use crate::commit::request::sort_ids;
+use crate::segment::run_cpu_task;
 use crate::{Blocklist, BlocklistReader, BlocklistRecord, Tables};
 
 /// The longest wait of a takedown for bar files that are not in memory.
@@ -23,10 +23,11 @@ pub(in crate::commit) struct BarredIds {
     id_lists: Vec<Arc<[i64]>>,
     /// The bars of the last rebase.
     blocklist: Arc<Blocklist>,
-    pub ids: BTreeSet<i64>,
+    /// Ascending.
+    pub ids: Arc<[i64]>,
     /// The [`Blocklist::last_version`] of the last lookup, and its result. Unlike those of a rebase,
     /// its bars were committed.
-    last_lookup: Option<(u64, Vec<i64>)>,
+    last_lookup: Option<(u64, Arc<[i64]>)>,
 }
 
 impl BarredIds {
@@ -60,11 +61,14 @@ impl BarredIds {
         let Some(changes) = blocklist.list_changes_since(&self.blocklist) else { return false };
         for change in changes {
             let shared = self.id_lists.iter().flat_map(|ids| intersect_ids(&change.ids, ids));
-            for id in shared.map(|(index, _)| change.ids[index]) {
-                match change.entry {
-                    Some(_) => self.ids.insert(id),
-                    None => self.ids.remove(&id),
-                };
+            let shared = sort_ids(shared.map(|(index, _)| change.ids[index]).collect());
+            if !shared.is_empty() {
+                let mut ids = self.ids.to_vec();
+                ids.retain(|id| shared.binary_search(id).is_err());
+                ids.extend(shared.iter().filter(|_| change.entry.is_some()));
+                // The stable sort merges two runs in linear time.
+                ids.sort();
+                self.ids = ids.into();
             }
         }
         self.blocklist = blocklist.clone();
@@ -81,11 +85,9 @@ impl BarredIds {
         for candidates in self.list_candidates(&reader).await? {
             ids.extend(Box::pin(reader.find_records(candidates)).await?.iter().map(|bar| bar.id));
         }
-        let collect_ids = move || Ok((BTreeSet::from_iter(ids.iter().copied()), ids));
-        let is_expensive = self.count_written_ids() > MAX_REPEATED_ID_COUNT;
-        (self.ids, ids) = run_computation(is_expensive, collect_ids).await?;
-        (self.last_lookup, self.blocklist) =
-            (Some((blocklist.last_version, ids)), blocklist.clone());
+        self.ids = run_cpu_task(size_of_val(&*ids) as u64, move || Ok(sort_ids(ids))).await?;
+        self.last_lookup = Some((blocklist.last_version, self.ids.clone()));
+        self.blocklist = blocklist.clone();
         Ok(())
     }
 
@@ -98,7 +100,7 @@ impl BarredIds {
     /// look up than takedowns need to cause the next compaction.
     async fn list_candidates(&mut self, reader: &BlocklistReader) -> Result<Vec<Arc<[i64]>>> {
         let (id_lists, id_count) = (self.id_lists.clone(), self.count_written_ids());
-        let Some((version, mut ids)) =
+        let Some((version, ids)) =
             self.last_lookup.take().filter(|_| id_count > MAX_REPEATED_ID_COUNT)
         else {
             return Ok(id_lists);
@@ -111,8 +113,8 @@ impl BarredIds {
         run_blocking(move || {
             let new_ids = sort_ids(records.iter().map(|record| record.id).collect());
             let shared = id_lists.iter().flat_map(|ids| intersect_ids(&new_ids, ids));
-            ids.extend(shared.map(|(index, _)| new_ids[index]));
-            Ok(vec![sort_ids(ids)])
+            let shared = shared.map(|(index, _)| new_ids[index]);
+            Ok(vec![sort_ids(shared.chain(ids.iter().copied()).collect())])
         })
         .await
     }

@@ -88,6 +88,11 @@ impl RowCopies {
         for SourceRows { entry, positions: copied } in &copy.sources {
             let source = matches.get_segment(entry.segment.file.id).expect("the copy is usable");
             let map_positions = |positions: RoaringBitmap| -> RoaringBitmap {
+                if positions.len() == copied.len() {
+                    let mut all = RoaringBitmap::new();
+                    all.insert_range(first_position as u32..(first_position + copied.len()) as u32);
+                    return all;
+                }
                 positions
                     .iter()
                     .map(|position| (first_position + copied.rank(position) - 1) as u32)

@@ -9,7 +9,7 @@ use pinrank_core::Result;
 use tokio::time::timeout;
 
 use super::base_version::RowSet;
-use super::part::Part;
+use super::part::{Assignment, Part};
 use crate::Snapshot;
 use crate::commit::request::MAX_SMALL_WRITE_IDS;
 use crate::commit::{RowAddress, SliceReader, WriterContext};
@@ -32,7 +32,9 @@ pub(in crate::commit) async fn find_equal_rows(
     };
     let comparison = async {
         for part in parts {
-            has_equal_values(context, snapshot, part).await.ok()?.then_some(())?;
+            for assignment in part.iter_assignments()? {
+                has_equal_values(context, snapshot, assignment).await.ok()?.then_some(())?;
+            }
         }
         Some(RowSet::from_matches(snapshot, parts.iter().map(|part| &part.matches)))
     };
@@ -42,15 +44,13 @@ pub(in crate::commit) async fn find_equal_rows(
 async fn has_equal_values(
     context: &WriterContext,
     snapshot: &Snapshot,
-    part: &Part,
+    Assignment { columns, source, rows }: Assignment<'_>,
 ) -> Result<bool> {
-    let Some((columns, source)) = part.get_assignment() else { return Ok(false) };
     let schema = &snapshot.schema;
     let values = source.read_values(context, schema, columns).await?;
     let read_columns = [&[schema.id_column()], columns].concat();
-    let mut addresses = part.matches.iter().flat_map(|matches| {
-        let segment = matches.get_segment_id();
-        matches.list_positions().into_iter().map(move |position| RowAddress { segment, position })
+    let mut addresses = rows.into_iter().flat_map(|(segment, positions)| {
+        positions.into_iter().map(move |position| RowAddress { segment, position })
     });
     // Most writes differ in their first row.
     let mut unread = Vec::from_iter(addresses.next());

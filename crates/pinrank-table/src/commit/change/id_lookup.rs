@@ -1,25 +1,40 @@
-//! The IDs of the segments that this node committed recently.
+//! Finds the rows of a write's IDs.
 //!
-//! With them, a write by ID rebases over upserts and compactions without a message, and its lookup
+//! A node keeps the IDs of the segments that it committed recently. With them, a write by ID rebases over upserts and compactions without a message, and its lookup
 //! skips the segments that search nodes may still be loading.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pinrank_core::FileId;
+use pinrank_core::{Error, FileId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{SegmentEntry, Snapshot};
+use crate::commit::TableWriter;
+use crate::segment::run_cpu_task;
+use crate::{RowAddress, SegmentRef, Snapshot};
 
+/// Bounds the size of one request to a [`RowSource`](crate::RowSource).
+const MAX_IDS_PER_LOOKUP: usize = 1 << 18;
+const CONCURRENT_LOOKUP_COUNT: usize = 4;
 /// A lookup searches each of them, and names each in its messages.
 const MAX_SEGMENT_COUNT: usize = 256;
-/// At 12 bytes each.
+/// At up to 14 bytes each.
 const MAX_ROW_COUNT: usize = 8 << 20;
 /// Longer than a search node takes to load a segment.
 const RETENTION: Duration = Duration::from_secs(120);
+
+/// With two bits set for each ID, the filter accepts 2% of other IDs.
+const FILTER_IDS_PER_WORD: usize = 4;
+/// A probe of the filter costs about this many times less than a step of an intersection.
+const MAX_FILTERED_ID_RATIO: usize = 8;
+const MIN_FILTERED_ID_COUNT: usize = 256;
 
 /// The IDs of one segment.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +43,9 @@ pub(in crate::commit) struct SegmentIds {
     pub ids: Arc<[i64]>,
     /// The position of each of `ids`.
     pub positions: Vec<u32>,
+    /// A Bloom filter of `ids`. The first lookup of many IDs builds it.
+    #[serde(skip)]
+    filter: OnceLock<Vec<u64>>,
 }
 
 impl SegmentIds {
@@ -38,14 +56,42 @@ impl SegmentIds {
         Self {
             ids: rows.iter().map(|row| row.0).collect(),
             positions: rows.iter().map(|row| row.1).collect(),
+            filter: OnceLock::new(),
         }
     }
 
-    /// Iterates over the position and the index in `sorted_ids` of each ID that both have.
-    pub fn find_ids(&self, sorted_ids: &[i64]) -> impl Iterator<Item = (u32, u32)> {
-        intersect_ids(&self.ids, sorted_ids)
-            .map(|(own_index, index)| (self.positions[own_index], index as u32))
+    /// Returns the position and the index in `sorted_ids` of each ID that both have.
+    pub fn find_ids(&self, sorted_ids: &[i64]) -> Vec<(u32, u32)> {
+        let get_row = |own_index: usize, index: usize| (self.positions[own_index], index as u32);
+        let filtered_counts = MIN_FILTERED_ID_COUNT..MAX_FILTERED_ID_RATIO * self.ids.len();
+        if !filtered_counts.contains(&sorted_ids.len()) {
+            return intersect_ids(&self.ids, sorted_ids)
+                .map(|(own, other)| get_row(own, other))
+                .collect();
+        }
+        let word_count = self.ids.len().div_ceil(FILTER_IDS_PER_WORD);
+        let filter = self.filter.get_or_init(|| {
+            let mut words = vec![0; word_count];
+            for (index, bits) in self.ids.iter().map(|&id| locate_bits(id, word_count)) {
+                words[index] |= bits;
+            }
+            words
+        });
+        let may_contain = |&(_, id): &(usize, i64)| {
+            let (index, bits) = locate_bits(id, word_count);
+            filter[index] & bits == bits
+        };
+        let (indexes, ids): (Vec<_>, Vec<_>) =
+            sorted_ids.iter().copied().enumerate().filter(may_contain).unzip();
+        intersect_ids(&self.ids, &ids).map(|(own, other)| get_row(own, indexes[other])).collect()
     }
+}
+
+/// Returns the index of the word of `id` in a Bloom filter, and its bits there.
+fn locate_bits(id: i64, word_count: usize) -> (usize, u64) {
+    let hash = FixedState::default().hash_one(id);
+    let index = ((hash >> 32) * word_count as u64) >> 32;
+    (index as usize, 1 << (hash % 64) | 1 << (hash / 64 % 64))
 }
 
 /// Iterates over the indexes of the IDs that two sorted lists share. It takes logarithmic time if
@@ -99,16 +145,102 @@ impl RecentSegments {
     }
 
     /// Returns the cached segments that `snapshot` has.
-    pub fn list_segments(&self, snapshot: &Snapshot) -> Vec<(Arc<SegmentEntry>, Arc<SegmentIds>)> {
+    fn list_segments(&self, snapshot: &Snapshot) -> Vec<(FileId, Arc<SegmentIds>)> {
         let segments = self.0.lock();
-        let found = segments
-            .iter()
-            .filter_map(|(id, ids, _)| Some((snapshot.find_segment(*id)?.clone(), ids.clone())));
-        found.collect()
+        let found = segments.iter().filter(|(id, ..)| snapshot.find_segment(*id).is_some());
+        found.map(|(id, ids, _)| (*id, ids.clone())).collect()
     }
 
     pub fn evict_old_segments(&self) {
         self.0.lock().retain(|segment| segment.2.elapsed() < RETENTION);
+    }
+}
+
+/// For each segment: the position of each row that was found, and the index of its ID.
+type IdRows = HashMap<FileId, Vec<(u32, u32)>>;
+
+/// Finds the live rows of the sorted `ids`, and maybe deleted ones. Up to [`MAX_IDS_PER_LOOKUP`] take
+/// one round trip or none.
+pub(super) async fn find_id_rows(
+    ids: &Arc<[i64]>,
+    snapshot: &Snapshot,
+    writer: &TableWriter,
+) -> Result<IdRows> {
+    let recent = writer.recent_segments.list_segments(snapshot);
+    let excluded = &Vec::from_iter(recent.iter().map(|&(segment_id, _)| segment_id));
+    let comparison_count: usize = recent.iter().map(|(_, own)| own.ids.len().min(ids.len())).sum();
+    let shared_ids = ids.clone();
+    let search_recent =
+        move || Ok(recent.iter().map(|(id, own)| (*id, own.find_ids(&shared_ids))).collect());
+    let mut id_rows: IdRows =
+        run_cpu_task((comparison_count * size_of::<i64>()) as u64, search_recent).await?;
+    let find_chunk = |start: usize| async move {
+        let range = start..ids.len().min(start + MAX_IDS_PER_LOOKUP);
+        let is_candidate = |segment: &SegmentRef| {
+            overlaps_ids(segment, &ids[range.clone()]) && !excluded.contains(&segment.file.id)
+        };
+        if !snapshot.segments.iter().any(|entry| is_candidate(&entry.segment)) {
+            return Ok(IdRows::default());
+        }
+        let rows =
+            writer.context.row_source.find_ids(snapshot, excluded, &ids[range.clone()]).await?;
+        let (ids, byte_count) = (ids.clone(), size_of_val(&*rows) as u64);
+        run_cpu_task(byte_count, move || group_rows(rows, &ids[range], start)).await
+    };
+    let starts = stream::iter((0..ids.len()).step_by(MAX_IDS_PER_LOOKUP));
+    let mut chunks = starts.map(find_chunk).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
+    while let Some(chunk) = chunks.try_next().await? {
+        for (segment_id, rows) in chunk {
+            id_rows.entry(segment_id).or_default().extend(rows);
+        }
+    }
+    Ok(id_rows)
+}
+
+/// `rows` are those of `sorted_ids`, the first of which has the index `first_index`.
+fn group_rows(
+    rows: Vec<(i64, RowAddress)>,
+    sorted_ids: &[i64],
+    first_index: usize,
+) -> Result<IdRows> {
+    let mut id_rows = IdRows::default();
+    for (id, RowAddress { segment, position }) in rows {
+        let index = (sorted_ids.binary_search(&id))
+            .map_err(|_| Error::internal(format!("a lookup returned the other ID {id}")))?;
+        id_rows.entry(segment).or_default().push((position, (first_index + index) as u32));
+    }
+    Ok(id_rows)
+}
+
+pub(super) fn overlaps_ids(segment: &SegmentRef, sorted_ids: &[i64]) -> bool {
+    let first_index = sorted_ids.partition_point(|&id| id < segment.min_id);
+    sorted_ids.get(first_index).is_some_and(|&id| id <= segment.max_id)
+}
+
+/// A bit for each ID of a write, which is set if it has a live row. An ID has at most one in a
+/// version, so a rebase can toggle the bits for added and removed rows in any order.
+#[derive(Default)]
+pub(super) struct IdPresence(Vec<u64>);
+
+impl IdPresence {
+    pub fn new(id_count: usize) -> Self {
+        Self(vec![0; id_count.div_ceil(64)])
+    }
+
+    /// Each of `id_rows` is a position and the index of its ID.
+    pub fn toggle_ids(&mut self, id_rows: impl Iterator<Item = (u32, u32)>) {
+        id_rows.for_each(|(_, index)| self.0[index as usize / 64] ^= 1 << (index % 64));
+    }
+
+    pub fn has_row(&self, id_index: usize) -> bool {
+        self.0[id_index / 64] >> (id_index % 64) & 1 == 1
+    }
+
+    /// The last ones can exceed the number of IDs.
+    pub fn iter_absent_indexes(&self) -> impl Iterator<Item = usize> {
+        let word_indexes = (0..self.0.len()).filter(|&index| self.0[index] != u64::MAX);
+        (word_indexes.flat_map(|index| 64 * index..64 * (index + 1)))
+            .filter(|&index| !self.has_row(index))
     }
 }
 
@@ -126,13 +258,18 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(0);
         for _ in 0..500 {
             let [left, right]: [BTreeSet<i64>; 2] = std::array::from_fn(|_| {
-                let length = (1 << rng.random_range(0..9)) - 1;
-                (0..length).map(|_| rng.random_range(-150..150)).collect()
+                let length = (1 << rng.random_range(0..11)) - 1;
+                (0..length).map(|_| rng.random_range(-600..600)).collect()
             });
             let expected = Vec::from_iter(left.intersection(&right).map(|&id| (id, id)));
             let [left, right] = [&left, &right].map(|ids| Vec::from_iter(ids.iter().copied()));
             let actual =
                 intersect_ids(&left, &right).map(|indexes| (left[indexes.0], right[indexes.1]));
+            assert_eq!(Vec::from_iter(actual), expected);
+
+            let rows = SegmentIds::new(left.iter().copied()).find_ids(&right).into_iter();
+            let actual =
+                rows.map(|(position, index)| (left[position as usize], right[index as usize]));
             assert_eq!(Vec::from_iter(actual), expected);
         }
     }

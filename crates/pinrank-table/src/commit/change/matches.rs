@@ -10,14 +10,12 @@ use std::sync::Arc;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-use super::id_lookup::{RecentSegments, SegmentIds};
+use super::id_lookup::{IdPresence, RecentSegments, find_id_rows, overlaps_ids};
 use crate::commit::request::Selection;
 use crate::commit::{RowAddress, SliceReader, TableWriter};
 use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
 
-/// Bounds the size of one request to a [`RowSource`](super::RowSource).
-const MAX_IDS_PER_LOOKUP: usize = 1 << 18;
 /// Above this many patched rows, searching a segment again is cheaper than taking those rows.
 const MAX_STALE_ROW_COUNT: u64 = 4096;
 
@@ -28,15 +26,28 @@ pub(in crate::commit) struct SegmentMatches {
     pub entry: Arc<SegmentEntry>,
     /// The rows that satisfy the selection, including some that are deleted.
     found: RoaringBitmap,
-    /// The position of each row with one of the IDs, and the index of that ID.
-    id_rows: Vec<(u32, u32)>,
+    /// The position of each row with one of the IDs, ascending, and the index of that ID.
+    id_rows: Arc<[(u32, u32)]>,
     /// The rows on which the filter has yet to be evaluated.
     stale: RoaringBitmap,
 }
 
 impl SegmentMatches {
     fn new(entry: &Arc<SegmentEntry>, found: RoaringBitmap) -> Self {
-        Self { entry: entry.clone(), found, id_rows: Vec::new(), stale: RoaringBitmap::new() }
+        Self { entry: entry.clone(), found, id_rows: Arc::default(), stale: RoaringBitmap::new() }
+    }
+
+    fn from_id_rows(
+        entry: &Arc<SegmentEntry>,
+        mut id_rows: Vec<(u32, u32)>,
+        has_filter: bool,
+    ) -> Self {
+        id_rows.sort_unstable();
+        let mut matches =
+            Self { id_rows: id_rows.into(), ..Self::new(entry, RoaringBitmap::new()) };
+        let positions = matches.list_id_positions();
+        *if has_filter { &mut matches.stale } else { &mut matches.found } = positions;
+        matches
     }
 
     pub fn get_segment_id(&self) -> FileId {
@@ -48,8 +59,18 @@ impl SegmentMatches {
         &self.found - &*self.entry.deleted
     }
 
+    pub fn count_rows(&self) -> u64 {
+        self.found.difference_len(&self.entry.deleted)
+    }
+
+    /// Yields the position and the ID's index of each live row that has one of the IDs.
+    pub fn iter_live_id_rows(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.id_rows.iter().copied().filter(|row| !self.entry.deleted.contains(row.0))
+    }
+
     fn list_id_positions(&self) -> RoaringBitmap {
-        self.id_rows.iter().map(|row| row.0).collect()
+        RoaringBitmap::from_sorted_iter(self.id_rows.iter().map(|row| row.0))
+            .expect("a position has one ID")
     }
 }
 
@@ -83,6 +104,7 @@ pub(in crate::commit) struct RowMatches {
     /// A segment without a match may be absent, unless it is selected whole.
     segments: BTreeMap<FileId, SegmentMatches>,
     unsearched_segments: BTreeSet<FileId>,
+    presence: IdPresence,
 }
 
 impl RowMatches {
@@ -155,7 +177,9 @@ impl RowMatches {
             match (old, new) {
                 (Some(old), Some(new)) if is_searched(new) => self.follow_segment(old, new),
                 _ => {
-                    self.segments.remove(&segment_id);
+                    if let Some(matches) = self.segments.remove(&segment_id) {
+                        self.presence.toggle_ids(matches.iter_live_id_rows());
+                    }
                     self.unsearched_segments.remove(&segment_id);
                     new.inspect(|entry| self.add_segment(entry, recent));
                 }
@@ -198,18 +222,17 @@ impl RowMatches {
     }
 
     pub fn count_rows(&self) -> u64 {
-        self.iter().map(|matches| matches.found.difference_len(&matches.entry.deleted)).sum()
+        self.iter().map(SegmentMatches::count_rows).sum()
     }
 
     /// Returns, for each ID of a selection without a filter, whether it has a live row.
     pub fn list_id_presence(&self) -> Vec<bool> {
-        let mut is_present = vec![false; self.get_ids().len()];
-        for matches in self.iter() {
-            for &(position, id_index) in &matches.id_rows {
-                is_present[id_index as usize] |= !matches.entry.deleted.contains(position);
-            }
-        }
-        is_present
+        (0..self.get_ids().len()).map(|index| self.presence.has_row(index)).collect()
+    }
+
+    /// Yields the IDs that have no live row, ascending.
+    pub fn iter_absent_ids(&self) -> impl Iterator<Item = i64> {
+        self.presence.iter_absent_indexes().map_while(|index| self.get_ids().get(index).copied())
     }
 
     fn follow_segment(&mut self, old: &SegmentEntry, new: &Arc<SegmentEntry>) {
@@ -225,6 +248,11 @@ impl RowMatches {
         if self.ids.is_some() && !patched.is_empty() {
             patched &= matches.list_id_positions();
         }
+        if self.ids.is_some() && !Arc::ptr_eq(&matches.entry.deleted, &new.deleted) {
+            let (changed, rows) = (&*matches.entry.deleted ^ &*new.deleted, &matches.id_rows);
+            let find_row = |position| rows.binary_search_by_key(&position, |row| row.0).ok();
+            self.presence.toggle_ids(changed.iter().filter_map(find_row).map(|index| rows[index]));
+        }
         matches.entry = new.clone();
         matches.stale |= patched;
     }
@@ -234,57 +262,39 @@ impl RowMatches {
         match self.ids.clone() {
             Some(ids) if !overlaps_ids(&entry.segment, &ids) => {}
             Some(ids) if let Some(segment_ids) = recent.find_segment(segment_id) => {
-                self.insert_id_rows(entry, segment_ids.find_ids(&ids).collect());
+                let id_rows = segment_ids.find_ids(&ids);
+                if !id_rows.is_empty() {
+                    let matches = SegmentMatches::from_id_rows(entry, id_rows, self.has_filter());
+                    self.presence.toggle_ids(matches.iter_live_id_rows());
+                    self.segments.insert(segment_id, matches);
+                }
             }
             _ => drop(self.unsearched_segments.insert(segment_id)),
         }
     }
 
-    fn insert_id_rows(&mut self, entry: &Arc<SegmentEntry>, mut id_rows: Vec<(u32, u32)>) {
-        if id_rows.is_empty() {
-            return;
-        }
-        id_rows.sort_unstable();
-        let mut matches =
-            SegmentMatches { id_rows, ..SegmentMatches::new(entry, RoaringBitmap::new()) };
-        let positions = matches.list_id_positions();
-        *if self.filter.is_some() { &mut matches.stale } else { &mut matches.found } = positions;
-        self.segments.insert(entry.segment.file.id, matches);
-    }
-
-    /// Looks up `ids` in all segments, in one round trip or none.
+    /// Looks up `ids` in all segments.
     async fn find_ids(
         &mut self,
         ids: Arc<[i64]>,
-        snapshot: &Snapshot,
+        snapshot: &Arc<Snapshot>,
         writer: &TableWriter,
     ) -> Result<()> {
-        let recent = writer.recent_segments.list_segments(snapshot);
-        let excluded = Vec::from_iter(recent.iter().map(|(entry, _)| entry.segment.file.id));
-        let mut id_rows = find_recent_ids(recent, ids.clone()).await?;
-        for chunk in ids.chunks(MAX_IDS_PER_LOOKUP) {
-            let is_candidate = |segment: &SegmentRef| {
-                overlaps_ids(segment, chunk) && !excluded.contains(&segment.file.id)
-            };
-            if !snapshot.segments.iter().any(|entry| is_candidate(&entry.segment)) {
-                continue;
+        let id_rows = find_id_rows(&ids, snapshot, writer).await?;
+        let row_count: usize = id_rows.values().map(Vec::len).sum();
+        let (snapshot, has_filter) = (snapshot.clone(), self.has_filter());
+        let create_matches = move || {
+            let (mut segments, mut presence) = (BTreeMap::new(), IdPresence::new(ids.len()));
+            for (segment_id, id_rows) in id_rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
+                let entry = snapshot.get_segment(segment_id)?;
+                let matches = SegmentMatches::from_id_rows(entry, id_rows, has_filter);
+                presence.toggle_ids(matches.iter_live_id_rows());
+                segments.insert(segment_id, matches);
             }
-            for (id, address) in
-                writer.context.row_source.find_ids(snapshot, &excluded, chunk).await?
-            {
-                let id_index = ids
-                    .binary_search(&id)
-                    .map_err(|_| Error::internal(format!("a lookup returned the other ID {id}")))?;
-                id_rows
-                    .entry(address.segment)
-                    .or_default()
-                    .push((address.position, id_index as u32));
-            }
-        }
-        self.segments.clear();
-        for (segment_id, id_rows) in id_rows {
-            self.insert_id_rows(snapshot.get_segment(segment_id)?, id_rows);
-        }
+            Ok((segments, presence))
+        };
+        let byte_count = (row_count * size_of::<(u32, u32)>()) as u64;
+        (self.segments, self.presence) = run_cpu_task(byte_count, create_matches).await?;
         Ok(())
     }
 
@@ -354,24 +364,4 @@ impl RowMatches {
         }
         Ok(())
     }
-}
-
-fn overlaps_ids(segment: &SegmentRef, sorted_ids: &[i64]) -> bool {
-    let first_index = sorted_ids.partition_point(|&id| id < segment.min_id);
-    sorted_ids.get(first_index).is_some_and(|&id| id <= segment.max_id)
-}
-
-async fn find_recent_ids(
-    segments: Vec<(Arc<SegmentEntry>, Arc<SegmentIds>)>,
-    ids: Arc<[i64]>,
-) -> Result<BTreeMap<FileId, Vec<(u32, u32)>>> {
-    let comparison_count: usize =
-        segments.iter().map(|(_, own)| own.ids.len().min(ids.len())).sum();
-    run_cpu_task((comparison_count * size_of::<i64>()) as u64, move || {
-        Ok(segments
-            .iter()
-            .map(|(entry, own)| (entry.segment.file.id, own.find_ids(&ids).collect()))
-            .collect())
-    })
-    .await
 }

@@ -10,6 +10,7 @@ pub(super) mod matches;
 pub(super) mod part;
 pub(super) mod proposal;
 pub(super) mod restoration;
+pub(super) mod shuffled_values;
 pub(super) mod value_key;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pinrank_catalog::{Compare, Operation};
+use pinrank_core::api::MAX_LISTED_IDS;
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
@@ -217,6 +219,9 @@ impl Change {
             self.base = Some(base);
         }
         self.equal_rows = self.equal_rows.take().filter(|rows| self.has_rows(rows, snapshot));
+        for part in self.parts.iter_mut().filter(|_| self.equal_rows.is_none()) {
+            Box::pin(part.shuffle_values(&context.tables, &self.files)).await?;
+        }
         if matches!(*self.request.mutation, Mutation::Update { .. } | Mutation::Merge(_))
             && !std::mem::replace(&mut self.has_compared_values, true)
         {
@@ -292,12 +297,12 @@ impl Change {
                 proposal.auxiliary_files.extend(compaction.list_files());
             }
         }
-        let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
+        let barred_ids = &*self.barred.ids;
         let value_key = self.key.as_ref().map(|key| &key.key);
         for part in &self.parts {
             match self.equal_rows {
                 Some(_) => part.propose_no_change(&mut proposal),
-                None => part.propose(&barred_ids, value_key, &mut proposal),
+                None => part.propose(barred_ids, value_key, &mut proposal),
             }
         }
         if let Some(key) = &self.key {
@@ -315,10 +320,10 @@ impl Change {
             }));
         };
         match mutation {
-            Mutation::Upsert(_) => acknowledgment.set_barred_ids(&barred_ids),
+            Mutation::Upsert(_) => acknowledgment.set_barred_ids(barred_ids),
             Mutation::Merge(input) => {
-                acknowledgment.set_absent_ids(&self.list_absent_ids());
-                acknowledgment.set_barred_ids(&barred_ids);
+                (acknowledgment.absent_count, acknowledgment.absent_ids) = self.list_absent_ids();
+                acknowledgment.set_barred_ids(barred_ids);
                 auxiliary_files
                     .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
             }
@@ -338,7 +343,7 @@ impl Change {
             }
             Mutation::LiftTakedown { .. } => {
                 acknowledgment.row_count = barred_ids.len() as u64;
-                change_blocklist(&barred_ids, None);
+                change_blocklist(barred_ids, None);
             }
             _ => {}
         }
@@ -451,25 +456,27 @@ impl Change {
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.
     fn find_lifted_id(&self) -> Option<i64> {
-        get_unstaged_ids(&self.request.mutation)?
-            .iter()
-            .copied()
-            .find(|id| !self.barred.ids.contains(id))
+        let mut barred_ids = self.barred.ids.iter();
+        // Both lists ascend.
+        let is_lifted = |&id: &i64| barred_ids.find(|&&other| other >= id) != Some(&id);
+        get_unstaged_ids(&self.request.mutation)?.iter().copied().find(is_lifted)
     }
 
-    fn list_absent_ids(&self) -> Vec<i64> {
+    /// Returns the number of a merge's IDs that have neither a row nor a bar, and the first of them.
+    /// The commit queue waits for it, so it does not visit the others.
+    fn list_absent_ids(&self) -> (u64, Vec<i64>) {
+        let mut count = get_unstaged_ids(&self.request.mutation).map_or(0, |ids| ids.len() as u64);
         let mut absent_ids = Vec::new();
         for Part { matches, .. } in &self.parts {
-            if matches.count_rows() < matches.get_ids().len() as u64 {
-                let ids = matches.get_ids().iter().zip(matches.list_id_presence());
-                absent_ids.extend(
-                    ids.filter(|&(id, is_present)| !is_present && !self.barred.ids.contains(id))
-                        .map(|(id, _)| id),
-                );
-            }
+            count += matches.get_ids().len() as u64 - matches.count_rows();
+            let ids =
+                matches.iter_absent_ids().filter(|id| self.barred.ids.binary_search(id).is_err());
+            absent_ids.extend(ids.take(MAX_LISTED_IDS));
         }
         absent_ids.sort();
-        absent_ids
+        absent_ids.truncate(MAX_LISTED_IDS);
+        // No barred ID has a row.
+        (count - self.barred.ids.len() as u64, absent_ids)
     }
 
     async fn pin_version(&self, version: u64) -> Result<Pin> {

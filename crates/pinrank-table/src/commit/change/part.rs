@@ -1,22 +1,25 @@
 //! Parts: what a write does to one selection of rows. An upsert or a merge has one for each chunk of
-//! its input, and any other write has at most one.
+//! its input, unless its values are shuffled, and any other write has at most one.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, FileId, Result, TableSchema};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
+use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
 
 use super::copies::RowCopies;
 use super::id_lookup::SegmentIds;
 use super::matches::{RowMatches, SegmentMatches};
 use super::proposal::Proposal;
+use super::shuffled_values::{MIN_SHUFFLED_CHUNK_COUNT, ShuffledValues};
 use crate::commit::rewrite::delegation::DelegatedUpload;
 use crate::commit::rewrite::{Transform, ValueSource};
 use crate::commit::validation::{check_staged_schema, parse_assignments};
 use crate::commit::{Mutation, TableWriter};
 use crate::dropped_blobs::DroppedRows;
+use crate::ingest::StagedValues;
 use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot, Tables};
@@ -88,6 +91,13 @@ pub(in crate::commit) struct Part {
     constants: Option<ValueSource>,
 }
 
+/// The values that a write sets in some of its rows.
+pub(in crate::commit) struct Assignment<'a> {
+    pub columns: &'a [usize],
+    pub source: ValueSource,
+    pub rows: Vec<(FileId, RoaringBitmap)>,
+}
+
 /// What becomes of the matched rows.
 enum Effect {
     Delete,
@@ -95,6 +105,8 @@ enum Effect {
         columns: Vec<usize>,
         values: PatchValues,
     },
+    /// Each of their segments gets a patch with its own file.
+    ShuffledPatch(ShuffledValues),
     /// They are deleted in favor of their copies.
     Replace(RowCopies),
     /// Their segments are removed in favor of the copies.
@@ -147,8 +159,18 @@ impl Part {
                 check_staged_schema(&input.schema, schema)?;
                 let mut columns = input.columns.clone();
                 columns.retain(|&column| column != schema.id_column());
+                let get_source = |chunk: &StagedValues| {
+                    ValueSource::Chunk(chunk.values.clone(), chunk.ids.len())
+                };
+                if input.chunks.len() >= MIN_SHUFFLED_CHUNK_COUNT
+                    && input.chunks.iter().all(|chunk| can_patch(&columns, &get_source(chunk)))
+                {
+                    let (values, ids) = ShuffledValues::new(columns, &input.chunks).await?;
+                    add_part(RowMatches::select_ids(ids), Effect::ShuffledPatch(values), None);
+                    return Ok(parts);
+                }
                 for chunk in &input.chunks {
-                    let source = ValueSource::Chunk(chunk.values.clone(), chunk.ids.len());
+                    let source = get_source(chunk);
                     let effect = match can_patch(&columns, &source) {
                         true => {
                             Effect::Patch { columns: columns.clone(), values: chunk.values.clone() }
@@ -198,21 +220,31 @@ impl Part {
 
     /// Returns whether [`Self::propose`] needs a key.
     pub fn has_inline_values(&self) -> bool {
-        matches!(self.effect, Effect::Patch { values: PatchValues::Inline(_), .. })
+        match &self.effect {
+            Effect::Patch { values, .. } => matches!(values, PatchValues::Inline(_)),
+            Effect::ShuffledPatch(values) => values.has_inline_values(),
+            _ => false,
+        }
     }
 
-    /// Returns the columns that the part sets in its rows, and their values.
-    pub fn get_assignment(&self) -> Option<(&[usize], ValueSource)> {
-        match &self.effect {
+    /// Yields what the part sets in its rows, or returns `None` if it sets nothing.
+    pub fn iter_assignments(&self) -> Option<Box<dyn Iterator<Item = Assignment<'_>> + Send + '_>> {
+        let (columns, source) = match &self.effect {
             Effect::Patch { columns, values } => {
-                let row_count = self.matches.get_ids().len().max(1);
-                Some((columns, ValueSource::Chunk(values.clone(), row_count)))
+                (columns, ValueSource::Chunk(values.clone(), self.matches.get_ids().len().max(1)))
             }
             Effect::Replace(RowCopies {
                 transform: Transform::Assign { columns, source }, ..
-            }) => Some((columns, source.clone())),
-            _ => None,
-        }
+            }) => (columns, source.clone()),
+            Effect::ShuffledPatch(values) => {
+                let assignments =
+                    self.matches.iter().flat_map(|segment| values.list_assignments(segment));
+                return Some(Box::new(assignments));
+            }
+            _ => return None,
+        };
+        let rows = self.matches.iter().map(|rows| (rows.get_segment_id(), rows.list_positions()));
+        Some(Box::new(std::iter::once(Assignment { columns, source, rows: rows.collect() })))
     }
 
     /// Returns whether another write of the part's rows can make it stale.
@@ -220,10 +252,11 @@ impl Part {
         self.matches.has_filter() || matches!(self.effect, Effect::Replace(_))
     }
 
-    /// Returns whether every matched row that needs a copy has one.
+    /// Returns whether every matched row that needs a copy of itself or of its new values has one.
     pub fn has_copies(&self) -> bool {
         match &self.effect {
             Effect::Replace(copies) | Effect::Compact(copies) => copies.is_complete(&self.matches),
+            Effect::ShuffledPatch(values) => values.is_complete(&self.matches),
             _ => true,
         }
     }
@@ -258,6 +291,12 @@ impl Part {
         moved.map(SegmentMatches::get_segment_id)
     }
 
+    /// Writes the missing files of a large merge. The matches must be prepared.
+    pub async fn shuffle_values(&mut self, tables: &Tables, files: &WriteFiles) -> Result<()> {
+        let Effect::ShuffledPatch(values) = &mut self.effect else { return Ok(()) };
+        values.write_files(tables, files, &self.matches).await
+    }
+
     /// Writes the missing copies. The matches must be prepared for `snapshot`.
     pub async fn prepare_copies(
         &mut self,
@@ -285,21 +324,28 @@ impl Part {
     /// Like [`Self::propose`], for rows that have the part's values already.
     pub fn propose_no_change(&self, proposal: &mut Proposal) {
         proposal.acknowledgment.row_count += self.matches.count_rows();
-        if let Effect::Patch { values, .. } = &self.effect {
-            proposal.auxiliary_files.extend(values.get_file());
+        match &self.effect {
+            Effect::Patch { values, .. } => proposal.auxiliary_files.extend(values.get_file()),
+            Effect::ShuffledPatch(values) => {
+                proposal.auxiliary_files.extend(values.list_written_files())
+            }
+            _ => {}
         }
     }
 
     /// Adds the part's effect and row count to `proposal`. `barred_ids` are ascending.
     pub fn propose(&self, barred_ids: &[i64], key: Option<&ValueKey>, proposal: &mut Proposal) {
         for matches in self.matches.iter() {
-            let (segment_id, positions) = (matches.get_segment_id(), matches.list_positions());
+            let segment_id = matches.get_segment_id();
             match &self.effect {
-                Effect::Delete | Effect::Replace(_) => proposal.delete_rows(segment_id, positions),
+                Effect::Delete | Effect::Replace(_) => {
+                    proposal.delete_rows(segment_id, matches.list_positions())
+                }
                 Effect::Patch { columns, values } => proposal.append_patch(
                     segment_id,
-                    Patch::new(positions, columns.clone(), values.encrypt(key)),
+                    Patch::new(matches.list_positions(), columns.clone(), values.encrypt(key)),
                 ),
+                Effect::ShuffledPatch(values) => values.propose_patches(matches, key, proposal),
                 Effect::Compact(_) => proposal.entry.removed_segments.push(segment_id),
             }
         }
@@ -308,6 +354,9 @@ impl Part {
                 copies.propose_segments(&self.matches, proposal)
             }
             Effect::Patch { values, .. } => proposal.auxiliary_files.extend(values.get_file()),
+            Effect::ShuffledPatch(values) => {
+                proposal.auxiliary_files.extend(values.list_written_files())
+            }
             Effect::Delete => {}
         }
         let Some((segment, ids)) = &self.staged else {
@@ -315,7 +364,8 @@ impl Part {
             return;
         };
         proposal.add_segment(*segment, ids);
-        let mut unused = Vec::from_iter(ids.find_ids(barred_ids).map(|(position, _)| position));
+        let mut unused =
+            Vec::from_iter(ids.find_ids(barred_ids).into_iter().map(|(position, _)| position));
         proposal.acknowledgment.row_count += u64::from(segment.row_count) - unused.len() as u64;
         if matches!(self.effect, Effect::Replace(_)) && self.matches.count_rows() > 0 {
             let rows = ids.positions.iter().zip(self.matches.list_id_presence());

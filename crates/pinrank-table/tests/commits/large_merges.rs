@@ -1,0 +1,154 @@
+//! Merges of many chunks, whose values are divided by segment.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use futures::stream;
+use pinrank_catalog::FormatLevel;
+use pinrank_core::api::{Acknowledgment, MAX_LISTED_IDS};
+use pinrank_table::{PatchValues, PayloadFormat};
+
+use crate::harness::{Cluster, Node, TABLE, create_command, create_rows, select_ids};
+use crate::model::{Rows, Write};
+
+/// Three full chunks, and one with a single row, which is inline.
+const FEED_ID_COUNT: i64 = 3 * (1 << 18) + 1;
+const SEGMENT_COUNT: i64 = 5;
+const SEGMENT_ROW_COUNT: i64 = 600;
+
+/// Sets the label of each even ID below twice [`FEED_ID_COUNT`] to its sum with `offset`. Each chunk
+/// has IDs from the whole range, and the last has ID 0.
+async fn merge_feed(node: &Node, offset: i64) -> Acknowledgment {
+    let ids = Vec::from_iter((1..=FEED_ID_COUNT).map(|index| index * 389 % FEED_ID_COUNT * 2));
+    let create_batch = |ids: &[i64]| {
+        let columns = [("id", 0), ("label", offset)].map(|(name, offset)| {
+            (
+                name,
+                Arc::new(Int64Array::from_iter_values(ids.iter().map(|id| id + offset)))
+                    as ArrayRef,
+            )
+        });
+        Ok(RecordBatch::try_from_iter(columns).unwrap())
+    };
+    let batches = Vec::from_iter(ids.chunks(1 << 14).map(create_batch));
+    node.writer.merge(create_command(None), stream::iter(batches)).await.unwrap()
+}
+
+fn apply_feed(rows: &mut Rows, offset: i64) {
+    rows.iter_mut().filter(|(id, _)| *id % 2 == 0).for_each(|(id, row)| row.label = id + offset);
+}
+
+/// The feed has half of the rows of each segment.
+async fn create_table(cluster: &Cluster) -> (Node, Rows) {
+    let (node, mut all_rows) = (cluster.add_node(0).await, Rows::new());
+    node.create_table(&all_rows, None).await.unwrap();
+    for segment in 0..SEGMENT_COUNT {
+        let rows = create_rows((0..SEGMENT_ROW_COUNT).map(|row| row * 2001 + segment), -1);
+        all_rows.extend(&rows);
+        node.commit(Write::Upsert(rows)).await;
+    }
+    (node, all_rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_segment_gets_one_patch_with_its_own_file() {
+    for level in [FormatLevel::RELEASE_0_2, FormatLevel::NEWEST] {
+        let cluster = Cluster::start_at(level).await;
+        let (_, mut rows) = create_table(&cluster).await;
+        // This node does not have the IDs of the segments.
+        let node = cluster.add_node(1).await;
+        let initial_bytes = cluster.get_head().await.encode().len();
+        let acknowledgment = merge_feed(&node, 1).await;
+        assert_eq!(acknowledgment.row_count, 1500);
+        assert_eq!(acknowledgment.absent_count, FEED_ID_COUNT as u64 - 1500);
+        let absent_ids = (0..).step_by(2).filter(|id| !rows.contains_key(id));
+        assert!(acknowledgment.absent_ids.into_iter().eq(absent_ids.take(MAX_LISTED_IDS)));
+        // One lookup for each chunk of the sorted IDs that a segment can have, and one comparison.
+        assert_eq!(node.source.call_count.load(Ordering::Relaxed), 3 + 1);
+        apply_feed(&mut rows, 1);
+        assert_eq!(cluster.read_head_rows().await, rows);
+
+        let head = cluster.get_head().await;
+        assert!(head.segments.iter().all(|entry| entry.patches.len() == 1));
+        let files = head.segments.iter().flat_map(|entry| entry.patches.list_value_files());
+        let files = BTreeSet::from_iter(files.map(|file| (file.id, file.length)));
+        assert_eq!(files.len(), SEGMENT_COUNT as usize);
+        assert!(files.iter().all(|&(_, length)| length < 300 * 16 + 1000));
+        let is_sparse = matches!(head.segments[0].patches[0].values, PatchValues::SparseFile(_));
+        assert_eq!(is_sparse, level == FormatLevel::NEWEST);
+        assert_eq!(head.encode().len() - initial_bytes < 80 * SEGMENT_COUNT as usize, is_sparse);
+
+        assert_eq!(merge_feed(&node, 1).await.version, head.id.version, "no value differs");
+        cluster.collect_old_versions().await;
+        assert!(cluster.list_live_files().await.iter().all(|file| file.length < 1 << 20));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_move_before_the_commit_get_their_values() {
+    // Few moved rows share the chunks' files, and many get new files.
+    for (upsert_count, is_compacted) in [(10, false), (600, false), (0, true)] {
+        let cluster = Cluster::start().await;
+        let (node, mut rows) = create_table(&cluster).await;
+        // It pauses in the comparison of values, after it has written its files.
+        let merge = node.pause_in_rebase(merge_feed(&node, 1)).await;
+        let upserted = create_rows(rows.keys().copied().take(upsert_count).chain([6]), -2);
+        rows.extend(&upserted);
+        node.commit(Write::Upsert(upserted)).await;
+        node.commit(Write::TakeDown(vec![2, 8])).await;
+        node.commit(Write::Delete(select_ids([4]))).await;
+        rows.retain(|id, _| ![2, 4].contains(id));
+        if is_compacted {
+            node.writer.compact(TABLE, true).await.unwrap();
+        }
+        let acknowledgment = merge.await;
+        assert_eq!((acknowledgment.row_count, acknowledgment.barred_ids), (1499, vec![2, 8]));
+        assert_eq!(acknowledgment.absent_count, FEED_ID_COUNT as u64 - 1501);
+        assert_eq!(acknowledgment.absent_ids[..2], [4, 10]);
+        apply_feed(&mut rows, 1);
+        assert_eq!(cluster.read_head_rows().await, rows);
+        cluster.collect_old_versions().await;
+        let has_chunk = cluster.list_live_files().await.iter().any(|file| file.length > 1 << 20);
+        assert_eq!(has_chunk, upsert_count != 600 && !is_compacted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_restore_brings_back_before_the_commit_get_their_values() {
+    let cluster = Cluster::start().await;
+    let (node, mut rows) = create_table(&cluster).await;
+    let version = node.commit(Write::Delete(select_ids([2]))).await.version - 1;
+    let merge = node.pause_in_rebase(merge_feed(&node, 1)).await;
+    node.commit(Write::Restore(version)).await;
+    assert_eq!(merge.await.row_count, 1500);
+    apply_feed(&mut rows, 1);
+    assert_eq!(cluster.read_head_rows().await, rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sparse_patches_leave_other_rows_unchanged_through_compactions() {
+    let cluster = Cluster::start().await;
+    let (node, mut rows) = create_table(&cluster).await;
+    // The copies inherit the patches of the merge.
+    let compaction = node.pause_before_commit(node.writer.compact(TABLE, false)).await;
+    node.commit(Write::SetLabel(select_ids([1, 2]), 7)).await;
+    rows.range_mut(1..=2).for_each(|(_, row)| row.label = 7);
+    merge_feed(&node, 1).await;
+    apply_feed(&mut rows, 1);
+    compaction.await.unwrap();
+    assert_eq!(cluster.get_head().await.segments.len(), 1);
+    assert_eq!(cluster.read_head_rows().await, rows);
+
+    for label in 0..64 {
+        node.commit(Write::SetLabel(select_ids([3]), label)).await;
+    }
+    rows.get_mut(&3).unwrap().label = 63;
+    node.writer.compact(TABLE, false).await.unwrap();
+    assert_eq!(cluster.read_head_rows().await, rows);
+    let patches = &cluster.get_head().await.segments[0].patches;
+    let values =
+        cluster.tables.patch_files().read_file(patches[0].values.get_file().unwrap()).await;
+    assert_eq!((patches.len(), values.unwrap().num_rows()), (1, 1502));
+}
