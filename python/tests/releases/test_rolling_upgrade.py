@@ -227,6 +227,37 @@ def test_stopped_cluster_opens_in_both_releases_until_it_is_finalized(tmp_path, 
         assert_rows_equal(read_sorted_rows(cluster.connect_client()), expected)
 
 
+def test_bar_file_opens_in_both_releases_and_is_converted_after_finalization(tmp_path):
+    cluster, expected = Cluster(tmp_path / "cluster", node_count=1), {}
+
+    def list_format_versions():
+        paths = (path for path in (cluster.data_directory / "store").rglob("*") if path.is_file())
+        contents = (path.read_bytes() for path in paths)
+        return {data[4] for data in contents if data.startswith(b"PRBR")}
+
+    binary_paths = [PREVIOUS_BINARY_PATH, BINARY_PATH, PREVIOUS_BINARY_PATH, BINARY_PATH]
+    for step, binary_path in enumerate(binary_paths):
+        cluster.command[0], is_last = binary_path, step == len(binary_paths) - 1
+        with cluster:
+            client = cluster.connect_client()
+            table = client.open_table("photos") if step else create_table(client, "photos", PHOTOS)
+            if is_last:
+                read_result(cluster, "upgrade", "finalize")
+                table.lift_takedown([expected.popitem()[0]])
+            # So many IDs are moved into a file.
+            ids = range(1000 + step, 101_000, 5)
+            table.take_down(ids, reason=f"step {step}")
+            expected |= dict.fromkeys(ids, f"step {step}")
+            table.compact()
+            assert max(list_format_versions()) == (2 if is_last else 1)
+            takedowns = table.list_takedowns()
+            assert takedowns["id_count"] == len(expected)
+            items = takedowns["takedowns"]
+            assert {id_: item["reason"] for item in items for id_ in item["ids"]} == expected
+            commit = table.upsert(generate_photos(1, first_id=1000))
+            assert (commit.row_count, commit.barred_count) == (0, 1)
+
+
 def test_previous_command_imports_and_exports_at_the_new_level(
     private_cluster, tmp_path, monkeypatch
 ):

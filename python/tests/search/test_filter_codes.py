@@ -143,6 +143,36 @@ def test_every_version_equals_the_oracle(tmp_path, search_memory):
 
 
 @pytest.mark.parametrize("search_memory", ["1GB", "20MB"])
+def test_large_merge_changes_only_its_rows(tmp_path, search_memory):
+    """It has four chunks, so each segment gets a sparse patch."""
+    random = np.random.default_rng(3)
+    with Cluster(tmp_path / "cluster", f"--search-memory={search_memory}", node_count=1) as cluster:
+        rows, added = generate_rows(random, 0), generate_rows(random, ROW_COUNT)
+        table = create_table(cluster.connect_client(), "photos", rows)
+        version, rows = table.upsert(added).version, pa.concat_tables([rows, added])
+        check_filters(random, table, version, rows, generate_filters(random, rows))
+        snapshots, absent_ids = [(table.pin(), version, rows)], -1 - np.arange(800_000)
+        for name in ["day", "caption", "day"]:
+            is_changed = random.random(len(rows)) < 0.1
+            values = generate_column(random, name, len(rows))
+            ids = np.concatenate([rows["id"].filter(is_changed), absent_ids])
+            nulls = pa.nulls(len(absent_ids), values.type)
+            feed = pa.table({"id": ids, name: pa.concat_arrays([values.filter(is_changed), nulls])})
+            commit = table.merge(feed.take(random.permutation(len(ids))))
+            assert (commit.row_count, commit.absent_count) == (is_changed.sum(), len(absent_ids))
+            merged = pc.if_else(is_changed, values, rows[name].combine_chunks())
+            rows = replace_column(rows, name, merged)
+            snapshots.append((table.pin(), commit.version, rows))
+            check_filters(random, table, commit.version, rows, generate_filters(random, rows))
+        for _, version, version_rows in snapshots:
+            check_filters(random, table, version, version_rows, generate_filters(random, rows))
+        expected = rows.filter((pc.field("day") >= 13_000) | pc.field("day").is_null())
+        assert table.delete(where="day < 13000").row_count == len(rows) - len(expected)
+        version = table.compact(purge=True)
+        check_filters(random, table, version, expected, generate_filters(random, rows))
+
+
+@pytest.mark.parametrize("search_memory", ["1GB", "20MB"])
 def test_predicates_of_writes_select_the_rows_of_the_oracle(tmp_path, search_memory):
     random, names = np.random.default_rng(3), ["day", "agency", "fee"]
     with Cluster(tmp_path / "cluster", f"--search-memory={search_memory}", node_count=1) as cluster:

@@ -140,23 +140,25 @@ def test_many_takedowns_survive_a_drop_and_a_restart(tmp_path, is_readable):
         table.collect_garbage()
         importer.run_command("export", "photos", "second")
         table.take_down([2])
-        [path] = list_bar_files()
+        contents = {path: path.read_bytes() for path in list_bar_files()}
+        assert len(contents) == 2
         if is_readable:
             client.drop_table("photos")
-            wait_until(lambda: not path.exists())
+            wait_until(lambda: not any(path.exists() for path in contents))
         cluster.kill_processes()
         if not is_readable:
-            contents = path.read_bytes()
-            for copy in (tmp_path / "cluster").rglob(f"*{path.stem}*"):
-                copy.write_bytes(bytes(len(contents)))
+            for path, data in contents.items():
+                for copy in (tmp_path / "cluster").rglob(f"*{path.stem}*"):
+                    copy.write_bytes(bytes(len(data)))
         cluster.start_processes()
         client = importer.client = cluster.connect_client()
         importer.environment |= cluster.get_environment()
         if not is_readable:
             client.drop_table("photos")
             importer.assert_refused("are unreadable", "first")
-            # The later export has all takedowns of the damaged file.
+            # The later export has all takedowns of the damaged files.
             assert list_ids(restore_table(importer, "-b", "second")) == [0, 1]
             client.drop_table("photos-b")
-            path.write_bytes(contents)
+            for path, data in contents.items():
+                path.write_bytes(data)
         assert list_ids(restore_table(importer, "", "first")) == [0, 1]

@@ -6,7 +6,7 @@ use pinrank_core::{Result, TableId};
 
 use super::{Blocklist, BlocklistReader};
 use crate::segment::run_cpu_task;
-use crate::{SnapshotSelector, TableSelector, Tables};
+use crate::{TableSelector, Tables};
 
 /// It holds no pin, because a slow client would keep garbage from being collected.
 pub(crate) struct InputCheck {
@@ -45,8 +45,8 @@ impl InputCheck {
             // A file may have been replaced and collected.
             Err(_) => {
                 let table = TableSelector::with_id(&self.table_name, self.table_id);
-                let pin = self.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-                self.reader = self.tables.open_blocklist(&pin.snapshot().blocklist).await?;
+                let pin = self.tables.pin_header(table).await?;
+                self.reader = self.tables.open_blocklist(&pin.blocklist).await?;
                 self.reader.find_records(ids).await?
             }
         };

@@ -16,7 +16,7 @@ use super::{BlocklistFile, RecordOrder};
 pub(crate) enum StoredBlocklist {
     #[default]
     None,
-    /// One file of format version 1, which nodes write below format level 1.
+    /// One file of format version 1, which nodes write below format level 2.
     Legacy(FileRef),
     Levels(#[serde(with = "named_fields")] Arc<Levels>),
 }

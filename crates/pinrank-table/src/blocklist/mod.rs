@@ -70,7 +70,7 @@ pub enum BlocklistEdit {
         /// The version that commits the takedown.
         version: u64,
     },
-    /// Replaces files and the oldest changes by equivalent files. It requires format level 1.
+    /// Replaces files and the oldest changes by equivalent files. It requires format level 2.
     Merge(#[serde(with = "named_fields")] Arc<LevelEdit>),
 }
 

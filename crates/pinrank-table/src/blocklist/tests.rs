@@ -179,6 +179,6 @@ async fn encoding_of_a_file_is_stable() -> Result<()> {
     let encoded = EncodedFile::new(RecordOrder::Id, &Vec::from_iter((0..1000).map(create_record)))?;
     let upload = pinrank_storage::Storage::in_memory(Catalog::in_memory()).begin_upload().await?;
     let file = encoded.write(&upload, 0).await?.0.file;
-    assert_eq!((file.length, file.checksum), (0, 0));
+    assert_eq!((file.length, file.checksum), (7776, 4_128_612_844));
     Ok(())
 }

@@ -117,8 +117,7 @@ impl TableWriter {
             let outcome = record.acknowledge_repeat(self, add_parameters(rows)).await;
             return key.make_refusal_final(tables, outcome).await;
         }
-        let blocklist =
-            InputCheck::new(tables, &write.table, table_id, &pin.blocklist).await?;
+        let blocklist = InputCheck::new(tables, &write.table, table_id, &pin.blocklist).await?;
         drop(pin);
         let batches = open_batches(schema.clone());
         let mut reader =

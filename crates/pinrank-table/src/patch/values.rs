@@ -53,7 +53,7 @@ pub enum PatchValues {
         ciphertext: Bytes,
     },
     /// In a file that may lack some of the patch's rows, which it then leaves unchanged. So the patch
-    /// can name all rows of its segment, which takes a few bytes. It requires format level 1.
+    /// can name all rows of its segment, which takes a few bytes. It requires format level 2.
     SparseFile(FileRef),
 }
 
