@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::{Mutex, RwLock};
 
 /// The high bits of an entry, which are a part of its ID's hash. A resize needs nothing else.
@@ -13,21 +14,34 @@ const EMPTY_ENTRY: u64 = 0;
 /// With these two, an entry takes 9.4 to 11.8 bytes. See journal/id-index.md.
 const MAX_LOAD_FACTOR: f64 = 0.85;
 const GROWTH_FACTOR: f64 = 1.25;
-const MIN_CAPACITY: f64 = 8.0;
+/// One page.
+const MIN_CAPACITY: usize = 512;
 
 /// An entry is never moved or removed in place, so a reader finds all that were inserted before it
 /// took the array. At least one entry is empty, which ends every probe.
-pub(super) struct EntryArray(Box<[AtomicU64]>);
+///
+/// It is a mapping of its own: from the allocator, arrays of so many sizes took twice their memory.
+pub(super) struct EntryArray(MmapRaw);
 
 impl EntryArray {
     fn new(capacity: usize) -> Self {
-        Self((0..capacity).map(|_| AtomicU64::new(EMPTY_ENTRY)).collect())
+        let mapping = MmapOptions::new().len(capacity * size_of::<u64>()).populate().map_anon();
+        Self(mapping.expect("memory for the ID index is available").into())
+    }
+
+    fn get_entries(&self) -> &[AtomicU64] {
+        // SAFETY: The mapping is page-aligned, writable, zeroed and private, and lives as long as
+        // `self`. It is accessed only through these atomics.
+        unsafe {
+            std::slice::from_raw_parts(self.0.as_mut_ptr().cast(), self.0.len() / size_of::<u64>())
+        }
     }
 
     /// Yields the entries from the first one that can have the hash of `key`, and wraps around.
     fn probe_entries(&self, key: u64) -> impl Iterator<Item = &AtomicU64> {
-        let start = ((key >> ENTRY_VALUE_BITS) * self.0.len() as u64) >> ENTRY_HASH_BITS;
-        let (before, after) = self.0.split_at(start as usize);
+        let start =
+            ((key >> ENTRY_VALUE_BITS) * self.get_entries().len() as u64) >> ENTRY_HASH_BITS;
+        let (before, after) = self.get_entries().split_at(start as usize);
         after.iter().chain(before)
     }
 
@@ -52,7 +66,7 @@ impl EntryArray {
     }
 
     fn iter_entries(&self) -> impl Iterator<Item = u64> {
-        let entries = self.0.iter().map(|entry| entry.load(Ordering::Relaxed));
+        let entries = self.get_entries().iter().map(|entry| entry.load(Ordering::Relaxed));
         entries.filter(|&entry| entry != EMPTY_ENTRY)
     }
 }
@@ -68,7 +82,11 @@ pub(super) struct Partition {
 
 impl Partition {
     pub fn new(phase: f64) -> Self {
-        Self { array: Arc::new(EntryArray::new(1)).into(), entry_count: Mutex::new(0), phase }
+        Self {
+            array: Arc::new(EntryArray::new(MIN_CAPACITY)).into(),
+            entry_count: Mutex::new(0),
+            phase,
+        }
     }
 
     pub fn get_array(&self) -> Arc<EntryArray> {
@@ -77,14 +95,14 @@ impl Partition {
 
     #[cfg(test)]
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.get_array().0)
+        self.get_array().0.len()
     }
 
     pub fn insert_entries(&self, entries: impl ExactSizeIterator<Item = u64> + Clone) {
         let mut entry_count = self.entry_count.lock();
         *entry_count += entries.len();
         let mut array = self.get_array();
-        if *entry_count as f64 > array.0.len() as f64 * MAX_LOAD_FACTOR {
+        if *entry_count as f64 > array.get_entries().len() as f64 * MAX_LOAD_FACTOR {
             array = self.replace_array(*entry_count, array.iter_entries());
         }
         array.prefetch_entries(entries.clone());
@@ -106,7 +124,7 @@ impl Partition {
         entry_count: usize,
         entries: impl Iterator<Item = u64>,
     ) -> Arc<EntryArray> {
-        let min_capacity = (entry_count as f64 / MAX_LOAD_FACTOR).max(MIN_CAPACITY);
+        let min_capacity = (entry_count as f64 / MAX_LOAD_FACTOR).max(MIN_CAPACITY as f64);
         let exponent = (min_capacity.log(GROWTH_FACTOR) - self.phase).ceil() + self.phase;
         let array = Arc::new(EntryArray::new(GROWTH_FACTOR.powf(exponent).ceil() as usize));
         entries.for_each(|entry| array.insert_entry(entry));
