@@ -59,7 +59,7 @@ async fn select_page(
         (expected_id, range.start) = parse_page_token(token)?;
         TableSelector::with_id(&action.table, expected_id).check_id(table_id)?;
     }
-    let (id_count, mut records) = match action.ids.clone() {
+    let (mut id_count, mut records) = match action.ids.clone() {
         None => (
             blocklist.count_ids().await?,
             blocklist.read_page(&mut range, MAX_LISTED_IDS + 1).await?,
@@ -75,6 +75,10 @@ async fn select_page(
             .await?
         }
     };
+    if action.page_token.is_none() && records.len() <= MAX_LISTED_IDS {
+        // The stored count includes the bars in the unreadable files of a dropped table.
+        id_count = records.len() as u64;
+    }
     run_blocking(move || {
         let next_page_token = (records.get(MAX_LISTED_IDS))
             .map(|record| format!("{table_id}/{}/{}/{}", record.version, record.id, record.reason));

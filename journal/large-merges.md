@@ -1,0 +1,40 @@
+# Large merges
+
+## Problem
+
+A merge is uploaded in chunks of 262,144 rows, and each chunk was a part with its own lookup and a patch for every segment. A rights feed over a tenth of 2 billion rows would have
+made 6.1 million patches: a log entry of 690 MB, and 3.5 GB on every node. Every search node read every chunk, and joined it with each of its segments.
+At 67 million rows, such a feed took 162 s.
+
+## Options
+
+| Option | Log entry at 2 billion rows | Verdict |
+| --- | --- | --- |
+| Faster lookups only | 690 MB | The patches remain |
+| One file and one bitmap for each segment | 260 MB | A tenth of the rows takes a bit for each row. Used below format level 2, because 0.2.0 reads it |
+| Rewrite the whole column of each segment | 0.6 MB | Ten times the values, which must first be read, and it conflicts with every concurrent update |
+| **One file for each segment, whose IDs say which rows it sets** | 0.6 MB | Chosen |
+
+Such a sparse patch names all positions. Whoever loads its file learns the exact ones, so reads and filter codes cost what they did. To a coordinator, the positions mean
+"may differ", which is all that rebases and erasures need. The costs: a patch compaction must look the file's IDs up, and if the file is lost, so are all rows of its segment.
+
+## Dividing the values
+
+The chunks' IDs are merged into one sorted list, so that the write has one lookup and one rebase. The values are then read in at most 16 passes, each of which keeps the rows of some
+segments. Temporary files would read less, but need a second format and their own cleanup.
+
+A row can move after its file is written. Up to 256 such rows get patches that name their chunks, as before, so small upserts do not keep a feed stale. More get new files.
+
+Takedowns wait while the queue handles the feed, so nothing there may visit every ID. The absent IDs came from a pass over all matches, and now come from a bit for each ID that rebases keep current.
+
+**Found by an existing test:** the first version wrote one file for each segment whatever its size, 82 MB there. Files are now cut at 32 MiB.
+
+## Measurements
+
+`python -m benchmarks.table_size feed ROWS`: four nodes in two search groups, release builds, 16 cores of a busy machine. Five takedowns and five filtered searches a second run open loop meanwhile.
+
+FEED_TABLE
+
+## What remains
+
+The table's coordinator grew by 64 to 71 bytes for each row of the feed. By the data structures, 29 of them last until the commit, which is 6 GB for 200 million rows. It also sends every ID to every node of a group.
