@@ -32,15 +32,23 @@ Only the chosen one was built. The others are rejected by arithmetic.
 
 ## Measurements
 
-`python -m benchmarks.table_size lookups ROWS`: one node with all roles, release builds, 16 cores of a busy machine. Each cell is the p50.
+`python -m benchmarks.table_size lookups ROWS`: one node with all roles, release builds, 16 cores of a busy machine. Each cell is the p50 of one run.
 
-LOOKUP_TABLE
+| | 6.7 million rows, before | After | 67 million rows, before | After |
+| --- | --- | --- | --- | --- |
+| `get` of 1,000 IDs | 44 ms | 3.6 ms | 416 ms | 5.6 ms |
+| `take_down` of 3 IDs | 4.1 ms | 4.3 ms | 10.5 ms | 4.5 ms |
+| Upsert of 1,000 new rows | 56 ms | 16 ms | 240 ms | 22 ms |
+| Upsert of 262,144 new rows | 754 ms | 245 ms | 3,770 ms | 247 ms |
+| Load of the table, which looks nothing up | 1.4 s | 1.7 s | 14.8 s | 14.8 s |
+
+These runs precede the next two changes.
 
 ## Wrong guess: the allocator
 
 The first version took its arrays from the allocator, and a unit test that summed their lengths passed. But a search node with 12.6 million rows grew from
 133 to 154 resident bytes a row, not by the 7 that it accounted for. The staggered sizes use every size class, and leave the pages of the smaller ones half empty.
-MMAP_RESULT
+Each array is now a mapping of its own.
 
 ## The coordinator's own lookups
 

@@ -33,7 +33,17 @@ Takedowns wait while the queue handles the feed, so nothing there may visit ever
 
 `python -m benchmarks.table_size feed ROWS`: four nodes in two search groups, release builds, 16 cores of a busy machine. Five takedowns and five filtered searches a second run open loop meanwhile.
 
-FEED_TABLE
+| | 6.7 million rows, before | After | 67 million rows, before | After, two runs |
+| --- | --- | --- | --- | --- |
+| The merge | 2.2 s | 0.4 s | 162 s | 4.6 and 7.9 s |
+| Slowest takedown | 26 ms | 22 ms | 530 ms | 325 and 186 ms |
+| Slowest search | 25 ms | 20 ms | 1,765 ms | 289 and 295 ms |
+| Largest growth of a node's memory | 45 MB | 155 MB | 241 MB | 428 and 477 MB |
+
+The smaller feed has three chunks and is not divided, so its gain is that of the [ID index](id-index.md) alone. The larger one gains from both, which were not separated.
+
+**Takedowns exceeded their 150 ms.** The traces show them waiting 80 to 150 ms for their lookup while a node loaded its 128 patch files, and searches spending as long in the phase `load`. That
+build added up all segments' memory after each file. The first search after the commit then waited 260 ms for filter codes.
 
 ## What remains
 
