@@ -3,18 +3,22 @@
 //! The request is rewritten to exclude those rows by ID, so the result is exact like any other.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Predicate, Result};
-use pinrank_table::{LoadedBlocklist, Pin, RowSource, SnapshotSelector, TableSelector};
+use pinrank_table::{
+    BlocklistReader, BlocklistRecord, Pin, RowSource, SnapshotSelector, TableSelector,
+};
 
 use super::cursor::Cursor;
 use crate::coordinator::{Coordinator, Reservation};
 
 /// Every search node parses the list, and keeps it with its filters.
 const MAX_EXCLUDED_ID_COUNT: usize = 200_000;
+const PAGE_ID_COUNT: usize = 16_384;
 
 impl Coordinator {
     /// If `request` asks for that, sets its `takedown_version` and excludes the rows of `pin` that
@@ -47,7 +51,7 @@ impl Coordinator {
             return Ok(());
         }
         let (blocklist, versions) =
-            (tables.load_blocklist(&later.blocklist).await?, version + 1..=later.id.version);
+            (later_pin.clone().open_blocklist().await?, version + 1..=later.id.version);
         if let Some(ids) = request.ids.take() {
             request.ids = Some(select_unbarred_ids(blocklist, versions, ids).await?);
             return Ok(());
@@ -77,12 +81,17 @@ impl Coordinator {
 }
 
 async fn select_unbarred_ids(
-    blocklist: LoadedBlocklist,
+    blocklist: BlocklistReader,
     versions: RangeInclusive<u64>,
     mut ids: Vec<i64>,
 ) -> Result<Vec<i64>> {
+    let copy = ids.clone();
+    let sort_ids = move || Ok(Arc::from_iter(copy.into_iter().sorted_unstable().dedup()));
+    let mut records = blocklist.find_records(run_blocking(sort_ids).await?).await?;
     run_blocking(move || {
-        ids.retain(|&id| !blocklist.is_barred_by(id, &versions));
+        records.retain(|record| versions.contains(&record.version));
+        let barred_ids: foldhash::HashSet<i64> = records.iter().map(|record| record.id).collect();
+        ids.retain(|id| !barred_ids.contains(id));
         Ok(ids)
     })
     .await
@@ -90,12 +99,13 @@ async fn select_unbarred_ids(
 
 /// Returns the ascending IDs that `versions` barred, or more than [`MAX_EXCLUDED_ID_COUNT`] of them.
 async fn list_barred_ids(
-    blocklist: LoadedBlocklist,
+    blocklist: BlocklistReader,
     versions: RangeInclusive<u64>,
 ) -> Result<Vec<i64>> {
-    run_blocking(move || {
-        let ids = blocklist.iter_barred_ids(&versions, 0).map(|(id, _)| id);
-        Ok(ids.take(MAX_EXCLUDED_ID_COUNT + 1).sorted_unstable().dedup().collect())
-    })
-    .await
+    let (mut range, mut ids) = (BlocklistRecord::select_versions(versions), Vec::new());
+    while !range.is_empty() && ids.len() <= MAX_EXCLUDED_ID_COUNT {
+        let records = blocklist.read_page(&mut range, PAGE_ID_COUNT).await?;
+        ids.extend(records.iter().map(|record| record.id));
+    }
+    run_blocking(move || Ok(ids.into_iter().sorted_unstable().collect())).await
 }

@@ -21,10 +21,9 @@ impl Change {
         let mut rows = ChangedRows::default();
         match mutation {
             Mutation::Upsert(_) => {
-                let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
                 for part in &self.parts {
                     let (segment, ids) = part.get_staged().expect("an upsert stages segments");
-                    add_staged_rows(&mut rows, segment, ids, &part.matches, &barred_ids);
+                    add_staged_rows(&mut rows, segment, ids, &part.matches, &self.barred.ids);
                 }
             }
             Mutation::Merge(_) | Mutation::Update { .. } | Mutation::Delete { .. } => {
@@ -79,7 +78,9 @@ fn add_staged_rows(
     }
     inserted.insert_range(0..segment.row_count);
     inserted -= &updated;
-    inserted -= RoaringBitmap::from_iter(ids.find_ids(barred_ids).map(|(position, _)| position));
+    inserted -= RoaringBitmap::from_iter(
+        ids.find_ids(barred_ids).into_iter().map(|(position, _)| position),
+    );
     for (change_type, positions) in [(ChangeType::Insert, inserted), (ChangeType::Update, updated)]
     {
         if ids.ids.len() > MAX_NAMED_ID_COUNT {
