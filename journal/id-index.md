@@ -48,7 +48,7 @@ These runs precede the next two changes.
 
 The first version took its arrays from the allocator, and a unit test that summed their lengths passed. But a search node with 12.6 million rows grew from
 133 to 154 resident bytes a row, not by the 7 that it accounted for. The staggered sizes use every size class, and leave the pages of the smaller ones half empty.
-Each array is now a mapping of its own.
+Each array is now a mapping of its own, and the node takes 142. With the 4 bytes that it replaced, the index costs 12.6.
 
 ## The coordinator's own lookups
 
