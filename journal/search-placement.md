@@ -1,5 +1,7 @@
 # Placing segments on search nodes
 
+Moves of single shards have since been replaced by [arcs of a ring](search-layout.md).
+
 **Problem.** A query waits for the most loaded node of its group, and a node holds only 15 to 45 large segments, so
 plain hashing is far too uneven. Each large segment that moves must be read and indexed again.
 

@@ -1,5 +1,7 @@
 # Routing that degrades gently
 
+Scattered replicas and shedding have since been replaced: see [search-layout.md](search-layout.md).
+
 **Problem.** On 162 machines and realistic traffic, 2,640 searches a second beside batches had a median of 736 ms,
 and 20% were refused. 23% of one coordinator's parts were hedged against a budget of 5%, because a late ping
 bypassed it, and search nodes queued 2.6 times the queries that they needed. On 46 machines, two or three slow
