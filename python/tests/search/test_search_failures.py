@@ -5,6 +5,7 @@ The tests follow the procedures of docs/search-nodes.md.
 
 import json
 import os
+import random
 import select
 import socket
 import subprocess
@@ -24,14 +25,24 @@ TABLE_COUNT = 24
 ROW_COUNT = 3000
 VECTORS = np.random.default_rng(1).integers(-60, 61, (3 * ROW_COUNT, 128)).astype(np.float32)
 
+PORT_RESERVATIONS = []
+
+
+def reserve_port():
+    """Reserve a port below the ephemeral ones by a UDP socket, as `cluster up --port 0` does."""
+    while True:
+        address = ("127.0.0.1", random.randrange(10_000, 32_000))
+        PORT_RESERVATIONS.append(socket.socket(type=socket.SOCK_DGRAM))
+        with suppress(OSError), socket.create_server(address):
+            PORT_RESERVATIONS[-1].bind(address)
+            return address[1]
+
 
 class Node:
     """A further node of a cluster, with an empty directory and a new address."""
 
     def __init__(self, cluster, name, *options):
-        address = ("127.0.0.1", 0)
-        with socket.create_server(address) as first, socket.create_server(address) as second:
-            self.port, self.http_port = first.getsockname()[1], second.getsockname()[1]
+        self.port, self.http_port = reserve_port(), reserve_port()
         self.directory = cluster.data_directory / name
         own_options = ["--data-dir", "--listen", "--http-listen"]
         own_options += [option.partition("=")[0] for option in options]
@@ -100,8 +111,8 @@ class Archive:
         )
 
     def assert_segments_fit(self):
-        statuses = self.list_search_statuses().values()
-        assert all(item["required_bytes"] <= item["budget_bytes"] for item in statuses), statuses
+        for status in self.list_search_statuses().values():
+            assert status["required_bytes"] <= status["budget_bytes"], str(status)
 
     def verify_searches(self):
         for table, query in zip(self.tables, VECTORS[-TABLE_COUNT:], strict=True):
@@ -184,7 +195,8 @@ def test_drained_node_hands_over_its_shards_once_others_have_the_memory(archive)
 
 
 def test_lost_zone_overloads_no_node_and_refuses_no_upsert(archive):
-    options = [["--search-memory=16MB", f"--zone={zone}"] for zone in "abcabc"]
+    # The six nodes are about 60% full, so four would be over 90% full.
+    options = [["--search-memory=12300KB", f"--zone={zone}"] for zone in "abcabc"]
     nodes = [archive.start_search_node(*node_options) for node_options in options]
     archive.load_tables(nodes)
 
@@ -202,7 +214,7 @@ def test_lost_zone_overloads_no_node_and_refuses_no_upsert(archive):
         # That ends the wait for the nodes' return.
         for node in nodes[1::3]:
             archive.run_command("declare-destroyed", node.read_id())
-        ids = np.arange(ROW_COUNT, 3 * ROW_COUNT)
+        ids = np.arange(ROW_COUNT, ROW_COUNT + 4000)
         archive.tables[0].upsert({"id": ids, "embedding": VECTORS[ids]})
         assert len(archive.client.get_status()["search"]["blockers"]) == 2
 

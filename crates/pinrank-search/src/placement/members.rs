@@ -14,7 +14,7 @@ use super::planner::ClusterView;
 /// A query sends one message to each node of a group, which limits the size of automatic groups.
 const MAX_AUTOMATIC_GROUP_SIZE: usize = 64;
 /// Nodes take over the shards of others only if those fill at most this share of their memory.
-const MAX_MEMORY_SHARE: f64 = 0.9;
+pub(super) const MAX_MEMORY_SHARE: f64 = 0.9;
 
 /// The number of a group's members in each zone.
 type ZoneCounts<'a> = BTreeMap<Option<&'a Zone>, usize>;
@@ -153,8 +153,8 @@ fn can_hold_groups(nodes: &[NodeId], group_count: usize, view: &ClusterView) -> 
     let reports = nodes.iter().filter_map(|&node| view.find_report(node));
     let mean_bytes = reports.clone().map(|report| report.budget_bytes as f64).sum::<f64>()
         / reports.count().max(1) as f64;
-    let required_bytes: usize = view.sizes.0.iter().map(|size| size.required_bytes).sum();
-    required_bytes as f64 <= MAX_MEMORY_SHARE * mean_bytes * (nodes.len() / group_count) as f64
+    view.sizes.count_required_bytes() as f64
+        <= MAX_MEMORY_SHARE * mean_bytes * (nodes.len() / group_count) as f64
 }
 
 /// Adds `new_nodes` to `groups`. While no member is missing, it also moves members between them.

@@ -8,6 +8,7 @@ use pinrank_core::NodeId;
 use pinrank_table::ShardId;
 
 use super::assignment::{Group, Move};
+use super::members::MAX_MEMORY_SHARE;
 use super::planner::{ClusterView, ShardSize};
 
 /// A node is given no further move while it is preparing this load: about one full segment.
@@ -132,7 +133,8 @@ impl Mover<'_> {
         let current = (self.find_moving_group(shard))
             .map(|group_index| (group_index, self.groups[group_index].moves[&shard]));
         if current.is_some_and(|(_, pending)| {
-            !pending.is_substitute || self.compute_memory_share(pending.target, 0) <= 1.0
+            !pending.is_substitute
+                || self.compute_memory_share(pending.target, 0) <= MAX_MEMORY_SHARE
         }) {
             return;
         }
@@ -148,9 +150,12 @@ impl Mover<'_> {
             let share = self.compute_memory_share(target, required_bytes);
             let load =
                 self.get_holdings(target).load as f64 + view.sizes.get_size(shard).load as f64;
-            let cost =
-                if share > 1.0 { share } else { load / self.groups[group_index].members[&target] };
-            ((share > 1.0, is_substitute, cost.to_bits()), group_index, target)
+            let cost = if share > MAX_MEMORY_SHARE {
+                share
+            } else {
+                load / self.groups[group_index].members[&target]
+            };
+            ((share > MAX_MEMORY_SHARE, is_substitute, cost.to_bits()), group_index, target)
         };
         let Some(((is_full, is_substitute, _), group_index, target)) =
             members.map(rank_member).min()

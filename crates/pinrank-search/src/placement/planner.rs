@@ -96,6 +96,11 @@ impl ShardSizes {
         self.get_size(shard).load > 0
     }
 
+    /// Returns the least memory of one search group.
+    pub fn count_required_bytes(&self) -> usize {
+        self.0.iter().map(|size| size.required_bytes).sum()
+    }
+
     /// Lists the shards that have rows.
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
         ShardId::list_all().filter(|&shard| self.has_rows(shard))
@@ -160,7 +165,9 @@ pub(crate) fn plan_assignment(previous: &Assignment, view: &ClusterView) -> Assi
 
 fn update_weights(group: &mut Group, view: &ClusterView) {
     let reports = group.members.keys().filter_map(|&node| view.find_report(node)).collect_vec();
-    let required_bytes: f64 = reports.iter().map(|report| report.required_bytes as f64).sum();
+    // The reports omit the shards of members that have left.
+    let reported_bytes: usize = reports.iter().map(|report| report.required_bytes).sum();
+    let required_bytes = reported_bytes.max(view.sizes.count_required_bytes()) as f64;
     let compute_weight = |report: &NodeReport, total_weight: f64| {
         let max_share = MAX_MEMORY_SHARE * report.budget_bytes as f64 / required_bytes;
         report.speed.min(max_share * total_weight).max(f64::MIN_POSITIVE.sqrt())

@@ -124,7 +124,7 @@ fn substitute_without_memory_serves_only_once_no_more_nodes_are_starting() {
     let mut model = create_model(&"-".repeat(8), 16);
     let nodes = model.view.live_nodes.keys().copied().collect_vec();
     nodes[1..].iter().for_each(|&node| _ = model.remove_node(node));
-    for (is_changing, expected_count) in [(true, 16), (false, SEGMENT_COUNT)] {
+    for (is_changing, expected_count) in [(true, 14), (false, SEGMENT_COUNT)] {
         model.view.is_changing = is_changing;
         model.settle();
         assert_eq!(count_max_segments(&model), expected_count);
