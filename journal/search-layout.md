@@ -79,6 +79,12 @@ Scattered replicas had hidden that. A search now hedges only on a node whose usu
 The real run had up to 2.2 refused parts a search for 30 s. Its logs name the same few shards on three owners at once, so these were probably new segments that one replica had loaded, and not moves. Every
 search paid a round trip to learn that again. A coordinator now remembers a refusal for 500 ms. The simulation has no loads, so this was not measured.
 
+### With real processes
+
+Eight nodes of 0.2.0 under `cluster up`, with 24 shards of 132,000 rows, were upgraded one at a time while one client compared every search with brute force. 29 of the 48 replicas
+moved. None of 1,849 searches failed or was wrong, and the longest took 57 ms. A search had 4.1 to 4.2 parts before and after, where a group has 4 nodes, and 4.6 with a node killed.
+That cluster prefers its first group, so this shows the migration and not the choice.
+
 ## Cutting the ring
 
 The stored owners keep their format, so nodes of 0.2.0 route by them. The planned arcs are in a trailing record; without it they are derived from the owners' positions.

@@ -32,7 +32,7 @@ const PARTITION_ROUND_COUNT: u32 = 24;
 /// New nodes wait this many for the membership of a silent node to end, so that they can succeed it.
 const SUSPICION_ROUND_COUNT: u32 = 60;
 /// Nodes that are started together have all answered once none has come or gone for this many.
-const SETTLING_ROUND_COUNT: u32 = 16;
+const SETTLING_ROUND_COUNT: u32 = 30;
 /// A controller that has resigned leaves the election to the other coordinators for this long.
 const RESIGNATION_DELAY: Duration = Duration::from_secs(3);
 /// A node that no coordinator reaches makes each of them resign only this often, because a new
@@ -64,7 +64,7 @@ pub(crate) struct Controller {
     missed_counts: BTreeMap<NodeId, u32>,
     /// The same for the registered nodes, including the rounds in which no node has answered.
     unreachable_counts: BTreeMap<NodeId, u32>,
-    /// The rounds since the live nodes last changed.
+    /// The rounds since the live or the registered nodes last changed.
     stable_round_count: u32,
     /// From when it may resign, if it was elected.
     resignation_time: Option<Instant>,
@@ -192,11 +192,13 @@ impl Controller {
             live_nodes.clone().map(|node| (node.id, node.address.clone())).collect();
         self.view.zones =
             live_nodes.filter_map(|node| Some((node.id, node.zone.clone()?))).collect();
-        self.view.registered_nodes = nodes.iter().map(|node| node.id).collect();
+        let registered_nodes = nodes.iter().map(|node| node.id).collect();
+        let last_registered = std::mem::replace(&mut self.view.registered_nodes, registered_nodes);
         let suspected =
             self.unreachable_counts.iter().filter(|(_, count)| **count < SUSPICION_ROUND_COUNT);
         self.view.suspected_nodes = suspected.map(|(&node, _)| node).collect();
-        let is_stable = self.view.live_nodes.keys().eq(&last_nodes);
+        let is_stable = self.view.live_nodes.keys().eq(&last_nodes)
+            && self.view.registered_nodes == last_registered;
         self.stable_round_count = if is_stable { self.stable_round_count + 1 } else { 0 };
         self.view.is_changing = self.stable_round_count < SETTLING_ROUND_COUNT;
         let awaited = self.missed_counts.iter().filter(|(_, count)| **count < GRACE_ROUND_COUNT);

@@ -122,7 +122,7 @@ pub(crate) struct ClusterView {
     /// The registered nodes that have just stopped answering, and whose membership may yet end.
     pub suspected_nodes: BTreeSet<NodeId>,
     pub drained_nodes: BTreeSet<NodeId>,
-    /// Whether `live_nodes` has recently changed, so that more nodes may be about to start.
+    /// Whether nodes have recently come or gone, so that more nodes may be about to start.
     pub is_changing: bool,
     pub sizes: ShardSizes,
 }
