@@ -224,31 +224,39 @@ def test_lost_zone_overloads_no_node_and_refuses_no_upsert(archive):
 
 
 class Proxy:
-    """Forwards a node's advertised address, except for the connections of `blocked_process`."""
+    """Forwards a node's advertised address."""
 
     def __init__(self, port):
         self.port, self.listener = port, socket.create_server(("127.0.0.2", port))
-        self.blocked_process = None
+        self.blocked_process, self.connections = None, []
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
+    def block_process(self, process_id):
+        """Close the present and future connections of that process."""
+        self.blocked_process = psutil.Process(process_id)
+        self.close_blocked_connections(list(self.connections))
+
+    def close_blocked_connections(self, connections):
+        addresses = [tuple(item.laddr) for item in self.blocked_process.net_connections("tcp4")]
+        for source, address in connections:
+            if address in addresses:
+                with suppress(OSError):
+                    source.shutdown(socket.SHUT_RDWR)
+
     def accept_connections(self):
-        with suppress(OSError):
+        with suppress(OSError, psutil.NoSuchProcess):
             while connection := self.listener.accept():
-                threading.Thread(target=self.forward_bytes, args=connection, daemon=True).start()
+                self.connections.append(connection)
+                if self.blocked_process:
+                    self.close_blocked_connections([connection])
+                threading.Thread(
+                    target=self.forward_bytes, args=connection[:1], daemon=True
+                ).start()
 
-    def is_blocked(self, address):
-        connections = self.blocked_process.net_connections() if self.blocked_process else []
-        return address in [tuple(connection.laddr) for connection in connections]
-
-    def forward_bytes(self, source, address):
-        with (
-            suppress(OSError, psutil.NoSuchProcess),
-            source,
-            socket.create_connection(("127.0.0.1", self.port)) as node,
-        ):
+    def forward_bytes(self, source):
+        with suppress(OSError), source, socket.create_connection(("127.0.0.1", self.port)) as node:
             while readable := select.select([source, node], [], [])[0]:
-                data = readable[0].recv(1 << 20)
-                if not data or self.is_blocked(address):
+                if not (data := readable[0].recv(1 << 20)):
                     return
                 (node if readable[0] is source else source).sendall(data)
 
@@ -269,7 +277,7 @@ def test_controller_that_is_cut_off_from_search_nodes_resigns(archive):
         archive.tables = [archive.client.open_table(table.name) for table in archive.tables]
         with archive.run_searches():
             for proxy in proxies[1:]:
-                proxy.blocked_process = psutil.Process(cluster.nodes[0]["pid"])
+                proxy.block_process(cluster.nodes[0]["pid"])
             wait_until(lambda: archive.client.get_status()["search"]["blockers"])
             archive.wait_until_replicated()
             wait_until(archive.is_settled)
