@@ -16,3 +16,13 @@ On the same file system, upsert 897 is now refused with 21.1 MB free. Then 877 d
 
 Repair and small updates first shared one half of the reserve, so a repair could leave a takedown by `update` no space. Small
 updates now have an eighth that repair cannot use.
+
+## Purges
+
+A purge failed if one pack and its segments exceeded half of the reserve, which is a twentieth of a small disk. Refusing disks whose reserve is below the largest possible step would
+exclude all under about 6 GB. So a worker keeps room for its two largest files instead, which on a large disk are within the reserve anyway. Twice the largest
+file, my first rule, refused an insert that fitted, and applied to caches by mistake. A directory store has no inventory, and keeps the limit.
+A step that still does not fit rewrites one of the pack's segments at a time.
+
+A purge's ordinary jobs could use the reserve too, and its small steps waited for leases only after each job. So every restart, and every further erasure, could leave more replaced files
+behind a lease, until other tables could not erase. Now only the small steps use the reserve, and each waits for the leases of earlier replacements before it starts.

@@ -42,3 +42,19 @@ meanwhile. Each rule was reverted by itself, with the default 3 seeds:
 The simulations miss the third; the directed test keeps a worker offline for several rounds. The fourth is hidden without a store,
 because the second request lists the packs, so no worker reports them. It matters with a store, and
 `store_keeps_the_packs_of_an_unreadable_pack_list` was added for it.
+
+## Table tags
+
+One unreadable table still blocked the erasures of all others whenever a sweep was owed, because no orphan could be told from its hidden files. Three fixes had each freed one case.
+The root cause was that a file's name said nothing about its table.
+
+| Where the table goes (by reasoning) | Assessment |
+| --- | --- |
+| A catalog record for each upload | Millions of permanent keys, and a restored catalog lacks those that matter |
+| Half of the upload's 48-bit nonce | The nonce keeps two histories from reusing a name. With 24 bits, a million uploads after a restore would collide with a chance of 6% |
+| **12 bits of the 32-bit sequence number** | Chosen. Names stay opaque to 0.2.0. Two tables with one tag block each other as before, and files beyond an upload's 524,288th have no tag |
+
+A sweep with an incomplete listing deletes the orphans of readable tables. If every file that it keeps has an unreadable table's tag, it replaces its record, or a worker's marker, by a deferred
+one that blocks only that table. When the table is readable or gone, the record becomes pending again, and the ordinary sweep runs. The earlier fixes remain for files without a tag.
+
+The cost is a rule for later features: tables must not share files, unless those are written without a tag.

@@ -11,15 +11,15 @@ that tested storage reproduced it.
 listing, the controller looks in the store, its versions and the workers' caches for unlisted files of any other upload. If there is none, it
 removes the pending deletion. It deletes nothing.
 
-**Test:** `test_unreadable_table_does_not_block_the_erasures_of_another`; `test_erasure_waits_for_newer_files_behind_an_unreadable_table`
-shows that a real restore still blocks.
+**Test:** `test_unreadable_table_does_not_block_the_erasures_of_another`; another test
+showed that a real restore still blocked. [Table tags](../unreadable-metadata.md#table-tags) have since lifted that, and the limit below, for new files.
 
 **Cost:** One catalog key. While the search is inconclusive, it lists the store at most once in 30 maintenance intervals.
 
 **Limit:** Erasures still wait for a repair or a drop if the unreadable file references another upload's packs from the last 5 s of writes
 before the stop, which look like newer files, or if a damaged catalog key fails the whole listing. The packs of its own upload at first blocked too,
 although its presence in the catalog shows that this history committed them.
-`test_unreadable_last_write_does_not_block_the_erasures_of_another_table` has both kinds of pack, and the first is expected to fail.
+`test_unreadable_last_write_does_not_block_the_erasures_of_another_table` has both kinds of pack.
 
 **Rejected:** Recording the deletion only if the store has a file above the catalog's revision. A start advances the revision, so it would miss
 the first writes after a backup.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::id::{UploadId, define_id};
+use crate::id::{TableId, UploadId, define_id};
 
 /// The size limit of one blob: half of a stream's buffer budget.
 pub const MAX_BLOB_BYTES: usize = 128 << 20;
@@ -26,7 +26,40 @@ define_id!(
     FileId, 16
 );
 
+/// 12 bits of a table's ID. A file whose name has them is referenced by no table that lacks them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableTag(pub u16);
+
+impl TableTag {
+    const BITS: u32 = 12;
+}
+
+impl From<TableId> for TableTag {
+    fn from(TableId([first, second, ..]): TableId) -> Self {
+        Self(u16::from_be_bytes([first, second]) >> (u16::BITS - Self::BITS))
+    }
+}
+
 impl FileId {
+    /// Set in the last 32 bits if a [`TableTag`] follows, and then a shorter sequence number.
+    const TAG_FLAG: u32 = 1 << 31;
+    const TAGGED_SEQUENCE_BITS: u32 = 31 - TableTag::BITS;
+
+    /// Like [`Self::new`], for a file of the table with `tag`. A late file of a huge upload has no tag.
+    pub fn with_table_tag(upload_id: UploadId, sequence: u32, tag: Option<TableTag>) -> Self {
+        let tag = tag.filter(|_| sequence >> Self::TAGGED_SEQUENCE_BITS == 0);
+        let tag_bits =
+            |tag: TableTag| Self::TAG_FLAG | u32::from(tag.0) << Self::TAGGED_SEQUENCE_BITS;
+        Self::new(upload_id, sequence | tag.map_or(0, tag_bits))
+    }
+
+    /// Returns the tag of the file's table. The files of releases before 0.3.0 have none.
+    pub fn get_table_tag(self) -> Option<TableTag> {
+        let bits = u128::from_be_bytes(self.0) as u32;
+        let tag = (bits & !Self::TAG_FLAG) >> Self::TAGGED_SEQUENCE_BITS;
+        (bits & Self::TAG_FLAG != 0).then_some(TableTag(tag as u16))
+    }
+
     /// Returns the ID of file number `sequence` of an upload.
     pub fn new(upload_id: UploadId, sequence: u32) -> Self {
         let mut bytes = [0; 16];
@@ -149,6 +182,16 @@ mod tests {
         assert_eq!(compute_checksum(b"123456789"), 0xe306_9283);
         assert_eq!(extend_checksum(extend_checksum(0, b"1234"), b"56789"), 0xe306_9283);
         assert_eq!(compute_checksum(b""), BlobHandle::EMPTY.checksum);
+    }
+
+    #[test]
+    fn file_id_keeps_its_table_tag_while_the_sequence_number_fits() {
+        let (upload_id, tag) = (UploadId([7; 12]), Some(TableTag::from(TableId([255; 16]))));
+        for (sequence, expected) in [(0, tag), ((1 << 19) - 1, tag), (1 << 19, None)] {
+            let file_id = FileId::with_table_tag(upload_id, sequence, tag);
+            assert_eq!((file_id.upload_id(), file_id.get_table_tag()), (upload_id, expected));
+            assert_eq!(FileId::new(upload_id, sequence).get_table_tag(), None);
+        }
     }
 
     #[test]

@@ -20,7 +20,8 @@ mod score;
 pub use assignments::Assignments;
 pub use error::{Error, ErrorCode, Result};
 pub use file::{
-    BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum, extend_checksum,
+    BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, TableTag, compute_checksum,
+    extend_checksum,
 };
 pub use huge_pages::advise_huge_pages;
 pub use id::{

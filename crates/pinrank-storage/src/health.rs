@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_ok;
 use parking_lot::Mutex;
+use pinrank_catalog::NodeInfo;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::policy::PeerState;
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
@@ -19,6 +23,8 @@ const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A replica write without progress for this long has failed too.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an upload waits for a sign that a failed store or worker is back.
+const ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A disk is full below this much space outside its reserve: a large upsert is refused by then.
@@ -59,6 +65,40 @@ pub(crate) async fn check_local_health(context: &Context) -> LocalHealth {
         is_store: context.store.is_some(),
         corrupted_file_count: metrics::CORRUPTED_FILES.get(),
     }
+}
+
+/// Fails if this node has lost the store or all workers, and another coordinator may still reach them.
+/// Only after such a report does it send a request, which keeps a stale report from refusing anything.
+pub(crate) async fn check_upload_access(context: &Context) -> Result<()> {
+    let nodes = context.get_nodes();
+    if !nodes.iter().any(|node| node.roles.coordinator && node.id != context.node_id) {
+        return Ok(());
+    }
+    let cause = match &context.store {
+        Some(store) => {
+            let Some(error) = context.health.store_error.lock().clone() else { return Ok(()) };
+            match timeout(ACCESS_TIMEOUT, store.probe_access(false)).await {
+                Ok(Err(error)) if error.code != ErrorCode::Overloaded => error.message,
+                Ok(_) => return Ok(()),
+                Err(_) => error.message,
+            }
+        }
+        None => {
+            let rpc_client = &context.rpc_client;
+            let workers = Vec::from_iter(nodes.iter().filter(|node| node.roles.fetch));
+            let is_unreachable = |node: &&NodeInfo| {
+                rpc_client.get_peer_state(&node.address) == PeerState::Unreachable
+            };
+            if workers.is_empty() || !workers.iter().all(is_unreachable) {
+                return Ok(());
+            }
+            let pings =
+                workers.iter().map(|node| rpc_client.ping(&node.address, ACCESS_TIMEOUT).boxed());
+            let Err(error) = select_ok(pings).await else { return Ok(()) };
+            format!("no fetch worker answers: {}", error.message)
+        }
+    };
+    Err(Error::unavailable(format!("node {} cannot store files: {cause}", context.node_id)))
 }
 
 /// Probes the disk and the store, and reports damage in the store to the controller. Never returns.

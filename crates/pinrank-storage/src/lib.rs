@@ -12,6 +12,7 @@ mod contents;
 mod context;
 mod controller;
 mod declaration;
+mod deferred;
 mod disk;
 mod ephemeral;
 mod health;

@@ -3,19 +3,20 @@
 use std::time::Duration;
 
 use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode_value};
-use pinrank_core::Result;
+use pinrank_core::{Result, TableTag};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::upload::{FencedUpload, InterruptedUpload, UploadListing, get_start_revision};
-use crate::{OfflineNode, UnreadableFile, caches, controller, declaration, tombstone};
+use crate::{OfflineNode, UnreadableFile, caches, controller, declaration, deferred, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Work for the controller. Each kind has one catalog key, whose value describes the last cause.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum PendingDeletion {
     /// Files have become garbage whose IDs are unknown. The controller finds them as orphans.
     Orphans,
@@ -29,6 +30,7 @@ pub(crate) enum PendingDeletion {
 
 /// A recorded [`PendingDeletion`].
 pub(crate) struct PendingRecord {
+    pub kind: PendingDeletion,
     pub key: &'static str,
     cause: String,
     pub revision: Revision,
@@ -47,7 +49,12 @@ impl PendingDeletion {
     pub async fn read_record(self, catalog: &Catalog) -> Result<Option<PendingRecord>> {
         let key = self.get_key();
         let Some(entry) = catalog.get(key).await? else { return Ok(None) };
-        Ok(Some(PendingRecord { key, cause: entry.decode()?, revision: entry.mod_revision }))
+        Ok(Some(PendingRecord {
+            kind: self,
+            key,
+            cause: entry.decode()?,
+            revision: entry.mod_revision,
+        }))
     }
 
     fn get_key(self) -> &'static str {
@@ -74,10 +81,12 @@ pub(crate) async fn remove_key_if_unchanged(
 /// Describes everything that may keep bytes which were uploaded before the call and are not live.
 ///
 /// The order of the reads is essential. An upload or a declaration turns into tombstones or a
-/// pending deletion, and those turn into markers, so reading in that order misses nothing.
+/// pending deletion, and those turn into markers, so reading in that order misses nothing. Both
+/// of the last two can be deferred, and a deferred deletion becomes pending, so that is read twice.
 pub(crate) async fn list_blockers(
     context: &Context,
     max_revision: Revision,
+    table_tag: Option<TableTag>,
 ) -> Result<Vec<String>> {
     let mut blockers = wait_for_uploads(context, max_revision).await?;
     blockers.extend(declaration::find_unknown_nodes_blocker(context).await?);
@@ -101,9 +110,13 @@ pub(crate) async fn list_blockers(
         )
     }));
     tombstone::apply_tombstones(context).await?;
-    let mut causes = list_pending_causes(context).await?;
+    let list_causes = async || {
+        let deferred = deferred::list_causes(&context.catalog, table_tag).await?;
+        Result::<_>::Ok([deferred, list_pending_causes(context).await?].concat())
+    };
+    let mut causes = list_causes().await?;
     if !causes.is_empty() && controller::await_round(context).await.is_some() {
-        causes = list_pending_causes(context).await?;
+        causes = list_causes().await?;
     }
     blockers.extend(causes);
     let nodes = tombstone::list_unconfirmed_nodes(context).await?;
@@ -120,6 +133,9 @@ pub(crate) async fn list_blockers(
             false => describe_offline_node(&node),
         };
         blockers.extend((!blockers.contains(&blocker)).then_some(blocker));
+    }
+    for cause in deferred::list_causes(&context.catalog, table_tag).await? {
+        blockers.extend((!blockers.contains(&cause)).then_some(cause));
     }
     Ok(blockers)
 }

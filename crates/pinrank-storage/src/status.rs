@@ -1,7 +1,7 @@
 //! Reports for operators.
 
 use pinrank_catalog::Zone;
-use pinrank_core::{FileId, NodeId};
+use pinrank_core::{FileId, NodeId, TableTag};
 use serde::{Deserialize, Serialize};
 
 /// The state of the cluster's files.
@@ -23,11 +23,14 @@ pub struct StorageStatus {
 }
 
 /// A pack list, checkpoint or log entry that cannot be read. The files that it references are
-/// unknown, so no orphan is deleted until it is repaired or has become garbage.
+/// unknown, so no orphan that may be of its table is deleted until it is repaired or has become garbage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnreadableFile {
     /// The name of its table.
     pub table: String,
+    /// Its table's tag, which limits the files that it can reference. Only the controller knows it.
+    #[serde(skip)]
+    pub table_tag: Option<TableTag>,
     /// The file.
     pub file_id: FileId,
     /// Why the read failed.

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Revision, Roles, Zone};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{BlobHandle, ClusterId, Error, FileId, FileRef, GroupId, NodeId, Result};
+use pinrank_core::{
+    BlobHandle, ClusterId, Error, FileId, FileRef, GroupId, NodeId, Result, TableId, TableTag,
+};
 use pinrank_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -32,6 +34,7 @@ use crate::{
 pub struct Storage {
     pub(crate) context: Arc<Context>,
     _tasks: Arc<JoinSet<()>>,
+    table_tag: Option<TableTag>,
 }
 
 /// The store and the disk of a node whose settings are accepted. A node joins the cluster only after
@@ -138,7 +141,7 @@ impl Storage {
         tasks.spawn(worker::run_worker(context.clone()));
         tasks.spawn(health::run_probes(context.clone()));
         tasks.spawn(caches::maintain_record(context.clone()));
-        Ok(Self { context, _tasks: Arc::new(tasks) })
+        Ok(Self { context, _tasks: Arc::new(tasks), table_tag: None })
     }
 
     /// Returns a storage for tests, with a store in memory and no workers. Clones share the files.
@@ -180,7 +183,7 @@ impl Storage {
             tombstone_runs: Default::default(),
             health: Default::default(),
         };
-        Self { context: Arc::new(context), _tasks: Arc::default() }
+        Self { context: Arc::new(context), _tasks: Arc::default(), table_tag: None }
     }
 
     /// Has the files of abandoned histories deleted, once for each `history_id`. After an accepted
@@ -217,6 +220,19 @@ impl Storage {
         );
     }
 
+    /// Fails with `UNAVAILABLE` if new rows should go to another coordinator, because this node is known
+    /// to be cut off from the store or from all workers.
+    pub async fn check_upload_access(&self) -> Result<()> {
+        health::check_upload_access(&self.context).boxed().await
+    }
+
+    /// Returns a clone that serves one table. No other table may ever reference the files that it
+    /// uploads: they can be deleted as orphans while the others are unreadable. And its deletion
+    /// blockers omit those that concern only other tables.
+    pub fn for_table(&self, table_id: TableId) -> Self {
+        Self { table_tag: Some(table_id.into()), ..self.clone() }
+    }
+
     /// Registers an upload, with one catalog transaction. Only coordinators upload.
     pub async fn begin_upload(&self) -> Result<Upload> {
         if let Some(view) = &self.context.worker_view {
@@ -225,7 +241,7 @@ impl Storage {
         let outcome = health::verify_shared_store(&self.context).boxed().await;
         // The request is valid, and another node may be able to serve it.
         outcome.map_err(|error| Error::unavailable(error.message))?;
-        Upload::begin(self.context.clone()).await
+        Upload::begin(self.context.clone(), self.table_tag).await
     }
 
     /// Returns once each file of `ticket` is known to have had all its replicas at most `max_age`
@@ -340,7 +356,7 @@ impl Storage {
     /// uploads, orphans, noncurrent object versions, caches and offline disks. Uploads that began
     /// after catalog revision `max_revision` do not count.
     pub async fn list_deletion_blockers(&self, max_revision: Revision) -> Result<Vec<String>> {
-        pending::list_blockers(&self.context, max_revision).await
+        pending::list_blockers(&self.context, max_revision, self.table_tag).await
     }
 
     /// Lists the offline nodes among those blockers. Each must return or be declared destroyed.

@@ -266,7 +266,7 @@ impl Tables {
     }
 
     pub(crate) fn open_log(&self, table_id: TableId) -> TableLog {
-        let (catalog, storage) = (self.catalog().clone(), self.storage().clone());
+        let (catalog, storage) = (self.catalog().clone(), self.storage().for_table(table_id));
         TableLog { catalog, storage, keys: TableKeys(table_id) }
     }
 

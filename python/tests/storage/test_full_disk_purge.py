@@ -20,12 +20,7 @@ def fill_disk(table):
         table.upsert(create_photos(row_id, 1, 500_000))
 
 
-JOB_EXCEEDS_RESERVE = pytest.mark.xfail(
-    strict=True, raises=pinrank.OverloadedError, reason="one pack's copy exceeds the free space"
-)
-
-
-@pytest.mark.parametrize("row_count", [15, pytest.param(60, marks=JOB_EXCEEDS_RESERVE)])
+@pytest.mark.parametrize("row_count", [15, 60])
 def test_purge_runs_on_a_full_disk(tmp_path, row_count):
     options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
     with Cluster(tmp_path / "cluster", *options, node_count=1) as cluster:
@@ -140,3 +135,30 @@ def test_erasure_beside_a_long_lease_leaves_the_reserve_to_another(full_cluster,
         wait_until(lambda: blocker in str(table.describe_erasure(erasure_id)["blockers"]))
         erase_portrait(full_cluster)
     table.wait_for_erasure(erasure_id, timeout_seconds=120)
+
+
+def test_waiting_erasures_name_the_lease_and_leave_the_reserve_after_restarts(full_cluster):
+    table = full_cluster.connect_client().open_table("photos")
+    with table.pin():
+        erasure_ids = [table.erase(DELETED_IDS)["erasure_id"]]
+        snapshot = table.pin(ttl_seconds=600)
+
+    def is_blocked():
+        blockers = [table.describe_erasure(erasure_id)["blockers"] for erasure_id in erasure_ids]
+        return all(f"holds version {snapshot.version}" in str(lines) for lines in blockers)
+
+    def sum_file_bytes():
+        return sum(path.stat().st_size for path in full_cluster.data_directory.glob("*/files/*"))
+
+    wait_until(is_blocked)
+    stored_bytes = sum_file_bytes()
+    for row_id in [1, 3]:
+        erasure_ids.append(table.erase([row_id])["erasure_id"])
+        wait_until(is_blocked)
+        full_cluster.kill_node(0)
+        full_cluster.start_node(0)
+    erase_portrait(full_cluster)
+    assert sum_file_bytes() <= stored_bytes
+    snapshot.release()
+    for erasure_id in erasure_ids:
+        table.wait_for_erasure(erasure_id, timeout_seconds=120)

@@ -8,7 +8,8 @@ import pinrank
 from support.cluster import Cluster, wait_until
 from support.data import create_table, generate_photos
 
-OPTIONS = ["--store=none", "--replicas=1", "--disk-capacity=20MiB"]
+# The disk holds one blob of 10 MiB, and the room for a purge of it.
+OPTIONS = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
 
 
 def test_refused_insert_is_failing_until_it_fits(tmp_path):

@@ -14,10 +14,6 @@ from support.data import PHOTOS, create_table
 from support.s3 import S3, ProxyHandler, ProxyServer
 
 
-class MisroutedUploadError(Exception):
-    pass
-
-
 @pytest.fixture
 def s3(tmp_path, monkeypatch):
     with S3(tmp_path) as server:
@@ -28,7 +24,6 @@ def s3(tmp_path, monkeypatch):
 
 
 @pytest.mark.skipif(not shutil.which("minio"), reason="minio is not installed")
-@pytest.mark.xfail(strict=True, raises=MisroutedUploadError, reason="pings ignore the store")
 def test_uploads_avoid_a_coordinator_that_has_reported_its_store_unavailable(tmp_path, s3):
     is_partitioned, requests = threading.Event(), []
     proxy = ProxyServer(("127.0.0.1", 0), ProxyHandler)
@@ -64,8 +59,7 @@ def test_uploads_avoid_a_coordinator_that_has_reported_its_store_unavailable(tmp
                 table = cluster.connect_client().open_table("photos")
                 upload = executor.submit(table.upsert, PHOTOS)
                 wait_until(lambda upload=upload: upload.done() or has_refused_upload())
-                if has_refused_upload():
-                    raise MisroutedUploadError
+                assert not has_refused_upload()
                 upload.result()
         finally:
             is_partitioned.clear()

@@ -47,16 +47,7 @@ def test_unreadable_table_does_not_block_the_erasures_of_another(stopped_cluster
     assert not find_files([stopped_cluster.data_directory], IMAGE)
 
 
-class BlockedErasureError(Exception):
-    pass
-
-
-PACKS_LOOK_NEWER = pytest.mark.xfail(
-    strict=True, raises=BlockedErasureError, reason="the packs look like those of a later history"
-)
-
-
-@pytest.mark.parametrize("is_compacted", [False, pytest.param(True, marks=PACKS_LOOK_NEWER)])
+@pytest.mark.parametrize("is_compacted", [False, True])
 def test_unreadable_last_write_does_not_block_the_erasures_of_another_table(tmp_path, is_compacted):
     store = tmp_path / "store"
     with Cluster(tmp_path, node_count=1) as cluster:
@@ -76,16 +67,12 @@ def test_unreadable_last_write_does_not_block_the_erasures_of_another_table(tmp_
         (store / "pinrank-generations/1000.v1").write_text("1000")
         cluster.start_processes()
         table, erasure_id = erase_photo(cluster)
-        # Each call waits for a round of the controller.
-        reports = (table.collect_garbage() for _ in range(3))
-        if is_compacted and all("restored backup" in str(report["blockers"]) for report in reports):
-            raise BlockedErasureError
         table.wait_for_erasure(erasure_id, timeout_seconds=60)
         assert not find_files([tmp_path], IMAGE)
 
 
 @pytest.mark.parametrize("tag_count", [0, 300])
-def test_erasure_waits_for_newer_files_behind_an_unreadable_table(
+def test_erasure_deletes_newer_files_beside_an_unreadable_table(
     tmp_path, stopped_cluster, tag_count
 ):
     cluster, directory = stopped_cluster, stopped_cluster.data_directory
@@ -105,16 +92,39 @@ def test_erasure_waits_for_newer_files_behind_an_unreadable_table(
     backup.rename(directory)
     cluster.start_processes()
     table, erasure_id = erase_photo(cluster)
-
-    def has_blocker():
-        erasure = table.describe_erasure(erasure_id)
-        assert erasure["state"] != "finished"
-        return any("restored backup" in blocker for blocker in erasure["blockers"])
-
-    wait_until(has_blocker)
-    # Each call waits for a round of the controller.
-    for _ in range(3):
-        assert any("restored backup" in blocker for blocker in table.collect_garbage()["blockers"])
-    cluster.connect_client().drop_table("damaged")
     table.wait_for_erasure(erasure_id, timeout_seconds=60)
     assert not find_files([directory], IMAGE)
+
+
+@pytest.mark.parametrize("store", ["none", "directory"])
+def test_deletion_that_a_node_has_missed_blocks_only_an_unreadable_table(tmp_path, store):
+    options = ["--store=none", "--replicas=2"] if store == "none" else []
+    with Cluster(tmp_path, *options, node_count=2) as cluster:
+        client = cluster.connect_client()
+        rows = generate_photos(2000, blob_bytes=100, seed=1)
+        create_table(client, "damaged", rows)
+        pack_lists = {path: path.read_bytes() for path in find_files([tmp_path], b"PRPL\x01")}
+        assert pack_lists
+        table = create_table(client, "photos", PHOTOS)
+        table.search(PHOTOS["embedding"][0].as_py(), k=1).to_arrow()
+        table.create_tag("audit")
+        erasure_id = table.erase([0])["erasure_id"]
+        wait_until(lambda: table.describe_erasure(erasure_id)["state"] == "expiring")
+        # The collection's own files need no second worker, because they fit in the catalog.
+        cluster.kill_node(1)
+        table.delete_tag("audit")
+        wait_until(lambda: "offline node" in str(table.describe_erasure(erasure_id)["blockers"]))
+        cluster.kill_processes()
+        for path, contents in pack_lists.items():
+            path.write_bytes(bytes(len(contents)))
+        cluster.start_processes()
+
+        client = cluster.connect_client()
+        client.open_table("photos").wait_for_erasure(erasure_id, timeout_seconds=60)
+        assert not find_files([tmp_path], IMAGE)
+        damaged = client.open_table("damaged")
+        assert "cannot be identified" in str(damaged.collect_garbage()["blockers"])
+        images = damaged.scan(columns=["image"]).to_arrow().sort_by("id")["image"]
+        assert images.to_pylist() == rows["image"].to_pylist()
+        client.drop_table("damaged")
+        wait_until(lambda: not find_files([tmp_path], rows["image"][0].as_py()))

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
-use pinrank_catalog::Revision;
-use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result};
+use pinrank_catalog::{FormatLevel, Revision};
+use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result, TableTag};
 use tokio::time::Instant;
 
 use super::foreign_files::{self, RepairSources};
@@ -34,6 +34,10 @@ pub(super) struct Inspection {
     pub unreadable_files: Vec<UnreadableFile>,
     /// See [`LiveFileListing::may_omit_segments`].
     pub may_omit_segments: bool,
+    /// The tables of `unreadable_files`, unless any table may reference any file.
+    unreadable_tags: Option<HashSet<TableTag>>,
+    /// Whether an unlisted file was seen that may be live, and may be of a readable table.
+    has_unattributed_files: AtomicBool,
     /// The files of `live_files` that the listing lacks.
     undecided_file_ids: HashSet<FileId>,
     /// The workers with a file that an incomplete listing cannot prove live or dead.
@@ -73,7 +77,13 @@ impl Inspection {
         LiveIndex::update(index, file_lists.clone()).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
+        // A node of release 0.2.0 would not see a deferred deletion.
+        let tags = unreadable_files.iter().map(|file| file.table_tag).collect::<Option<_>>();
+        let unreadable_tags =
+            tags.filter(|_| context.catalog.get_format_level() >= FormatLevel::RELEASE_0_3);
         let mut inspection = Self {
+            unreadable_tags,
+            has_unattributed_files: AtomicBool::new(false),
             uploads,
             drained_epoch,
             live_files: index.clone(),
@@ -103,7 +113,32 @@ impl Inspection {
         self.unreadable_files.is_empty()
     }
 
-    /// Treats each committed file on a holder as live, because an unreadable file may reference it.
+    /// Returns whether the listing may lack a live file of a table with `tag`.
+    pub fn is_unreadable(&self, tag: TableTag) -> bool {
+        !self.is_complete() && self.unreadable_tags.as_ref().is_none_or(|tags| tags.contains(&tag))
+    }
+
+    /// Returns whether every file that was kept so far for lack of a complete listing is known to be of
+    /// an unreadable table. The sweeps of this inspection are then complete for all others.
+    pub fn covers_readable_tables(&self) -> bool {
+        self.is_complete()
+            || self.unreadable_tags.is_some()
+                && !self.has_unattributed_files.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether an unreadable file may reference the unlisted `file_id`.
+    fn check_undecided(&self, file_id: FileId) -> bool {
+        match file_id.get_table_tag() {
+            _ if self.is_complete() => false,
+            Some(tag) => self.is_unreadable(tag),
+            None => {
+                self.has_unattributed_files.store(true, Ordering::Relaxed);
+                true
+            }
+        }
+    }
+
+    /// Treats each committed file on a holder as live, if an unreadable file may reference it.
     /// Such files are thus repaired and moved like the listed ones.
     async fn include_undecided_files(
         &mut self,
@@ -115,7 +150,10 @@ impl Inspection {
         let mut undecided_files = HashSet::new();
         for (&worker, report) in &self.reports {
             for file in &report.unlisted_files {
-                if self.is_unreferenced(file.id) && !self.is_foreign(context, worker, file) {
+                if self.is_unreferenced(file.id)
+                    && !self.is_foreign(context, worker, file)
+                    && self.check_undecided(file.id)
+                {
                     undecided_files.insert(*file);
                     self.undecided_workers.insert(worker);
                 }
@@ -174,10 +212,9 @@ impl Inspection {
         context: &Context,
         file_ids: Vec<FileId>,
     ) -> Result<HashSet<FileId>> {
-        match self.is_complete() {
-            true => self.select_orphan_candidates(context, file_ids).await,
-            false => Ok(HashSet::new()),
-        }
+        let mut file_ids = self.select_orphan_candidates(context, file_ids).await?;
+        file_ids.retain(|&file_id| !self.check_undecided(file_id));
+        Ok(file_ids)
     }
 
     /// Returns those of `file_ids` that are orphans unless an unreadable file references them.
@@ -207,12 +244,13 @@ impl Inspection {
         Ok(HashSet::from_iter(file_ids))
     }
 
-    /// Returns whether `worker` has answered, and has no dead file that a tombstone would miss.
+    /// Returns whether `worker` has answered, and has no dead file that a tombstone would miss. That
+    /// excludes the files of unreadable tables if it [covers the others](Self::covers_readable_tables).
     pub fn is_clean(&self, worker: NodeId) -> bool {
         self.reports.contains_key(&worker)
-            && !self.undecided_workers.contains(&worker)
             && !self.foreign_files.contains_key(&worker)
-            && (self.is_complete() || !self.has_rollback)
+            && (self.covers_readable_tables()
+                || !self.undecided_workers.contains(&worker) && !self.has_rollback)
     }
 
     /// Returns whether `live_files` has every file that the members of `group` must keep. Without

@@ -11,13 +11,13 @@ use tokio::time::Instant;
 
 use super::foreign_files::send_releases;
 use super::inspection::Inspection;
-use crate::caches;
 use crate::context::Context;
 use crate::pending::{
     PendingDeletion, PendingRecord, list_offline_caches, remove_key_if_unchanged,
 };
 use crate::protocol::{GetUsage, ReleaseFiles};
 use crate::tombstone::{self, Marker};
+use crate::{caches, deferred};
 
 /// How long listings must stay incomplete before each eviction, so that a brief fault causes none.
 const INTERVALS_BEFORE_EVICTION: u32 = 10;
@@ -116,26 +116,34 @@ impl OrphanCollector {
         unmarked_workers
             .retain(|&id| requests.markers.iter().all(|marker| marker.node.node_id != id));
         tombstone::write_markers(context, &inspection.map, unmarked_workers).await?;
-        if inspection.is_complete() {
-            delete_orphans(context, &inspection.disk_orphans).await?;
-            let select_orphan_ids = |file_ids| inspection.select_orphan_ids(context, file_ids);
-            if let Some(record) = &requests.caches
-                && caches::sweep_caches(context, &select_orphan_ids).await?
-            {
-                self.records
-                    .remove_record(context, inspection, record.key, record.revision)
-                    .await?;
-            }
+        delete_orphans(context, &inspection.disk_orphans).await?;
+        let select_orphan_ids = |file_ids| inspection.select_orphan_ids(context, file_ids);
+        if let Some(record) =
+            requests.caches.as_ref().filter(|_| inspection.covers_readable_tables())
+            && caches::sweep_caches(context, &select_orphan_ids).await?
+        {
+            self.records.finish_sweep(context, inspection, record).await?;
         }
         for Marker { node, revision } in &requests.markers {
             let key = tombstone::get_marker_key(node.node_id);
             // Another controller may have written a marker for a move that it is about to complete. So a
             // clean worker's marker is removed only after the map has advanced, which fails that proposal.
-            if has_advanced_map && requests.is_clean(inspection, node.node_id)
-                || tombstone::is_discarded(context, &inspection.map, node.node_id)
-            {
-                self.records.remove_record(context, inspection, &key, *revision).await?;
+            if !tombstone::is_discarded(context, &inspection.map, node.node_id) {
+                // The store's sweep can end the coverage at any time, but cannot begin it.
+                let is_deferred = inspection.covers_readable_tables();
+                if !has_advanced_map || !requests.is_clean(inspection, node.node_id) {
+                    continue;
+                }
+                if is_deferred {
+                    let (kind, files) = (PendingDeletion::Orphans, &inspection.unreadable_files);
+                    deferred::write_records(&context.catalog, kind, files).await?;
+                }
             }
+            self.records.remove_record(context, inspection, &key, *revision).await?;
+        }
+        if deferred::resume_deletions(&context.catalog, |tag| inspection.is_unreadable(tag)).await?
+        {
+            context.controller.request_round();
         }
         Ok(())
     }
@@ -148,6 +156,22 @@ pub(super) struct RecordRemover {
 }
 
 impl RecordRemover {
+    /// Removes `record` after a sweep with `inspection`, or defers it for the unreadable tables. It
+    /// stays if the sweep may have missed files of other tables.
+    pub async fn finish_sweep(
+        &mut self,
+        context: &Context,
+        inspection: &Inspection,
+        record: &PendingRecord,
+    ) -> Result<()> {
+        if !inspection.covers_readable_tables() {
+            return Ok(());
+        }
+        deferred::write_records(&context.catalog, record.kind, &inspection.unreadable_files)
+            .await?;
+        self.remove_record(context, inspection, record.key, record.revision).await
+    }
+
     /// Removes a record whose sweep has succeeded. Ambiguous files take a second sweep, which deletes
     /// those of an abandoned history: the first has deleted all with a higher revision.
     pub async fn remove_record(

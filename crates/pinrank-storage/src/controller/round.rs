@@ -177,7 +177,7 @@ impl Controller<'_> {
         let last_round = self.context.controller.last_round.borrow();
         let logged_files =
             last_round.1.as_ref().map_or(&[][..], |(report, _)| &report.unreadable_files);
-        for UnreadableFile { table, file_id, error } in &inspection.unreadable_files {
+        for UnreadableFile { table, file_id, error, .. } in &inspection.unreadable_files {
             if !logged_files.iter().any(|file| file.file_id == *file_id) {
                 tracing::error!(table, %file_id, error, "a metadata file is unreadable");
             }

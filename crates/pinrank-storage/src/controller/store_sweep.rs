@@ -20,7 +20,7 @@ use crate::store::read_start_coverage;
 use crate::tombstone;
 
 const INTERVALS_BETWEEN_STORE_SWEEPS: u32 = 3600;
-const INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES: u32 = 30;
+const INTERVALS_BETWEEN_INCONCLUSIVE_SWEEPS: u32 = 30;
 /// A round waits this long for its sweep, so that on a small store one round ends a blocker.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -58,7 +58,7 @@ impl SweepSender {
         let now = Instant::now();
         let mut sweeper = StoreSweeper {
             next_store_sweep: now,
-            next_newer_file_search: now,
+            next_incomplete_sweep: now,
             records: RecordRemover::default(),
         };
         let run_sweeps = async move {
@@ -96,7 +96,7 @@ impl SweepSender {
 
 struct StoreSweeper {
     next_store_sweep: Instant,
-    next_newer_file_search: Instant,
+    next_incomplete_sweep: Instant,
     records: RecordRemover,
 }
 
@@ -107,13 +107,27 @@ impl StoreSweeper {
         inspection: &Inspection,
         requests: &SweepRequests,
     ) -> Result<()> {
-        match &requests.newer_files {
-            _ if inspection.is_complete() => {
-                self.sweep_orphans(context, inspection, requests).await
-            }
-            Some(record) => self.search_newer_files(context, inspection, record).await,
-            None => Ok(()),
+        if inspection.is_complete() {
+            return self.sweep_orphans(context, inspection, requests).await;
         }
+        let SweepRequests { orphans, newer_files, versions } = requests;
+        if [orphans, newer_files, versions].iter().all(|record| record.is_none())
+            || Instant::now() < self.next_incomplete_sweep
+        {
+            return Ok(());
+        }
+        if inspection.covers_readable_tables() {
+            self.sweep_orphans(context, inspection, requests).await?;
+        }
+        // Files without a table's tag keep the records, which must not make each round list the store.
+        if !inspection.covers_readable_tables() {
+            self.next_incomplete_sweep = Instant::now()
+                + context.config.maintenance_interval * INTERVALS_BETWEEN_INCONCLUSIVE_SWEEPS;
+            if let Some(record) = newer_files {
+                self.search_newer_files(context, inspection, record).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn sweep_orphans(
@@ -133,7 +147,7 @@ impl StoreSweeper {
             delete_store_orphans(context, inspection).await?;
         }
         if let Some(record) = &requests.orphans {
-            self.records.remove_record(context, inspection, record.key, record.revision).await?;
+            self.records.finish_sweep(context, inspection, record).await?;
         }
         let mut are_versions_deleted = true;
         // If someone else has deleted a live file, its noncurrent version is the only copy.
@@ -144,9 +158,7 @@ impl StoreSweeper {
             are_versions_deleted = outcome.is_ok();
             match (outcome, &requests.versions) {
                 (Ok(()), Some(record)) => {
-                    self.records
-                        .remove_record(context, inspection, record.key, record.revision)
-                        .await?
+                    self.records.finish_sweep(context, inspection, record).await?
                 }
                 (Err(error), None) => tombstone::record_remaining_versions(context, &error).await?,
                 (Ok(()), None) | (Err(_), Some(_)) => {}
@@ -156,7 +168,7 @@ impl StoreSweeper {
             if !is_requested {
                 delete_all_orphans(context, inspection).await?;
             }
-            self.records.remove_record(context, inspection, record.key, record.revision).await?;
+            self.records.finish_sweep(context, inspection, record).await?;
         }
         if is_periodic {
             self.next_store_sweep = Instant::now()
@@ -174,15 +186,10 @@ impl StoreSweeper {
         inspection: &Inspection,
         record: &PendingRecord,
     ) -> Result<()> {
-        if Instant::now() < self.next_newer_file_search {
-            return Ok(());
-        }
         let outcome = may_have_newer_files(context, inspection).await;
         let outcome =
             outcome.inspect_err(|error| tracing::warn!(%error, "cannot search for newer files"));
         if outcome != Ok(false) {
-            self.next_newer_file_search = Instant::now()
-                + context.config.maintenance_interval * INTERVALS_BETWEEN_INCONCLUSIVE_SEARCHES;
             return Ok(());
         }
         tombstone::write_markers(

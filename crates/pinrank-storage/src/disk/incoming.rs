@@ -27,9 +27,18 @@ impl Reservation {
     fn acquire(disk: &Arc<Disk>, file: FileRef, purpose: WritePurpose) -> Result<Self> {
         let file_system = Space::measure(&disk.data_directory.path)?;
         let (mut inventory, length) = (disk.inventory.lock(), file.length);
-        let sum_bytes =
-            || inventory.sum_upload_bytes(file.id.upload_id()) + inventory.incoming_bytes + length;
-        disk.limit_space(file_system, &inventory)
+        let space = disk.limit_space(file_system, &inventory);
+        let count_purge_bytes = |added_bytes| match purpose.is_outside_reserve(length) {
+            true => disk.count_purge_bytes(space, &inventory, added_bytes),
+            false => 0,
+        };
+        let sum_bytes = || {
+            let upload_bytes = inventory.sum_upload_bytes(file.id.upload_id());
+            upload_bytes + inventory.incoming_bytes + length + count_purge_bytes(length)
+                - count_purge_bytes(0)
+        };
+        space
+            .subtract_bytes(count_purge_bytes(length))
             .check_write(length, purpose, disk.reserved_bytes)
             .inspect_err(|_| disk.last_refusal.record_upload(purpose, sum_bytes))?;
         inventory.incoming_bytes += length;

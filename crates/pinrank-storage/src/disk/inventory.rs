@@ -1,6 +1,6 @@
 //! The in-memory list of a disk's files. File names hold all of its persistent state.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -26,6 +26,7 @@ pub(super) struct Inventory {
     /// The durable files.
     pub entries: HashMap<FileId, Entry>,
     pub stored_bytes: u64,
+    files_by_length: BTreeSet<(u64, FileId)>,
     /// The full length of the files that are being written.
     pub incoming_bytes: u64,
     /// The partial files, from before their first byte until they are renamed or unlinked.
@@ -54,12 +55,21 @@ impl Inventory {
         self.remove_file(file.id);
         self.entries.insert(file.id, Entry { file, is_damaged, last_access: Instant::now() });
         self.set_stored_bytes(self.stored_bytes + file.length);
+        self.files_by_length.insert((file.length, file.id));
     }
 
     pub fn remove_file(&mut self, file_id: FileId) {
         if let Some(entry) = self.entries.remove(&file_id) {
             self.set_stored_bytes(self.stored_bytes - entry.file.length);
+            self.files_by_length.remove(&(entry.file.length, file_id));
         }
+    }
+
+    /// Returns the total length of the two largest files, once one of `added_bytes` is stored.
+    pub fn sum_largest_pair(&self, added_bytes: u64) -> u64 {
+        let mut lengths = self.files_by_length.iter().rev().map(|file| file.0);
+        let (first, second) = (lengths.next().unwrap_or(0), lengths.next().unwrap_or(0));
+        first + second.max(added_bytes)
     }
 
     pub fn sum_upload_bytes(&self, upload_id: UploadId) -> u64 {

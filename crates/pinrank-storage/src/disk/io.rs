@@ -108,6 +108,14 @@ pub(crate) enum WritePurpose {
     Cache,
 }
 
+impl WritePurpose {
+    /// Returns whether a replica of `length` bytes may use none of the reserve.
+    pub fn is_outside_reserve(self, length: u64) -> bool {
+        matches!(self, Self::Upload(UploadKind::Insert))
+            || matches!(self, Self::Upload(UploadKind::Rewrite)) && length > SMALL_FILE_BYTES
+    }
+}
+
 impl Space {
     /// Measures the file system of `path`.
     pub fn measure(path: &Path) -> Result<Self> {
@@ -122,6 +130,10 @@ impl Space {
     /// Returns the configured `reserved_bytes`, capped so that small disks stay usable.
     pub fn cap_reserve(self, reserved_bytes: u64) -> u64 {
         reserved_bytes.min(self.total_bytes / 10)
+    }
+
+    pub fn subtract_bytes(self, byte_count: u64) -> Self {
+        Self { free_bytes: self.free_bytes.saturating_sub(byte_count), ..self }
     }
 
     /// Fails with `OVERLOADED` unless a file of `length` bytes may be written. No file may use the

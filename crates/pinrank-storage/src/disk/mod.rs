@@ -63,6 +63,8 @@ pub(crate) struct Disk {
     pub last_refusal: LastRefusal,
     capacity_bytes: u64,
     reserved_bytes: u64,
+    /// Whether its files are the durable copies, which a purge must have room to rewrite.
+    pub has_replicas: bool,
     /// While the disk holds more, large replicas are written past the page cache.
     max_cached_bytes: u64,
     inventory: Mutex<Inventory>,
@@ -93,6 +95,7 @@ impl Disk {
             last_refusal: LastRefusal::default(),
             capacity_bytes,
             reserved_bytes,
+            has_replicas: false,
             max_cached_bytes: direct::compute_max_cached_bytes(),
             file_locks: std::array::from_fn(|_| Mutex::new(())),
             open_files: OpenFiles::new(),
@@ -202,6 +205,7 @@ impl Disk {
         let file_system = Space::measure(&self.data_directory.path)?;
         let inventory = self.inventory.lock();
         let space = self.limit_space(file_system, &inventory);
+        let space = space.subtract_bytes(self.count_purge_bytes(space, &inventory, 0));
         Ok(DiskUsage {
             stored_bytes: inventory.stored_bytes + inventory.incoming_bytes,
             available_bytes: space
@@ -338,6 +342,14 @@ impl Disk {
 
     pub fn get_file(&self, file_id: FileId) -> Option<FileRef> {
         self.inventory.lock().entries.get(&file_id).map(|entry| entry.file)
+    }
+
+    /// Returns what a purge needs beyond its half of the reserve, once a file of `added_bytes` is
+    /// stored. One step of it copies a pack and a segment.
+    fn count_purge_bytes(&self, space: Space, inventory: &Inventory, added_bytes: u64) -> u64 {
+        let step_bytes =
+            if self.has_replicas { inventory.sum_largest_pair(added_bytes) } else { 0 };
+        step_bytes.saturating_sub(space.cap_reserve(self.reserved_bytes) / 2)
     }
 
     fn get_path(&self, file: &FileRef) -> PathBuf {

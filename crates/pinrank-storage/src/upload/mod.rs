@@ -17,7 +17,10 @@ pub(crate) use interrupted::InterruptedUpload;
 use parking_lot::Mutex;
 use pinrank_catalog::Transaction;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
+use pinrank_core::{
+    Error, ErrorCode, FileId, FileRef, GroupId, Result, TableId, TableTag, UploadId,
+    extend_checksum,
+};
 use pinrank_rpc::ReferenceGrant;
 pub use record::UploadTicket;
 pub(crate) use record::{
@@ -38,6 +41,7 @@ pub struct Upload {
     context: Arc<Context>,
     id: UploadId,
     kind: UploadKind,
+    table_tag: Option<TableTag>,
     reference_grant: ReferenceGrant,
     /// Every file that may exist on some disk.
     attempted_files: Mutex<Vec<FileRef>>,
@@ -52,13 +56,14 @@ pub struct Upload {
 }
 
 impl Upload {
-    pub(crate) async fn begin(context: Arc<Context>) -> Result<Self> {
+    pub(crate) async fn begin(context: Arc<Context>, table_tag: Option<TableTag>) -> Result<Self> {
         let id = record::register_upload(&context).await?;
         context.open_uploads.lock().insert(id);
         Ok(Self {
             context,
             id,
             kind: UploadKind::Insert,
+            table_tag,
             reference_grant: ReferenceGrant::default(),
             attempted_files: Mutex::default(),
             abandoned_files: Mutex::default(),
@@ -72,6 +77,12 @@ impl Upload {
     /// Sets the kind of this upload's files, which is [`UploadKind::Insert`] by default.
     pub fn with_kind(mut self, kind: UploadKind) -> Self {
         self.kind = kind;
+        self
+    }
+
+    /// Has the effect of [`Storage::for_table`](crate::Storage::for_table) on the later files.
+    pub fn with_table(mut self, table_id: TableId) -> Self {
+        self.table_tag = Some(table_id.into());
         self
     }
 
@@ -99,7 +110,7 @@ impl Upload {
         // Each attempt has its own ID, so the tombstone of a failed one cannot hit the stored file.
         let allocate_file = |group: GroupId| {
             let mut attempted_files = self.attempted_files.lock();
-            let id = FileId::new(self.id, attempted_files.len() as u32);
+            let id = FileId::with_table_tag(self.id, attempted_files.len() as u32, self.table_tag);
             let file = FileRef { id, group, length, checksum };
             attempted_files.push(file);
             attempts.lock().push(file);

@@ -63,9 +63,10 @@ impl Worker {
         };
         let (data_directory, reserved_bytes) =
             (config.get_cache_directory(), config.reserved_bytes);
-        let disk =
+        let mut disk =
             run_blocking(move || Disk::open(&data_directory, capacity_bytes, reserved_bytes))
                 .await?;
+        disk.has_replicas = config.store == StoreLocation::None;
         Ok(Some(Self {
             disk: Arc::new(disk),
             cache_key: config.cache_key.clone(),

@@ -82,6 +82,7 @@ impl LiveFiles for TableReader {
             match self.1.read_file(&pack_list).await {
                 Ok(bytes) => files.extend(decode_value::<Vec<FileRef>>(&bytes)?),
                 Err(error) => unreadable_files.push(UnreadableFile {
+                    table_tag: None,
                     table: "photos".into(),
                     file_id: pack_list.id,
                     error: error.to_string(),

@@ -160,7 +160,8 @@ async fn drain_waits_for_older_uploads_and_moves_their_files() {
 async fn full_disks_refuse_packs_but_serve_reads_and_small_files() {
     let mut cluster = Cluster::start(2, |config, _| {
         config.replica_count = Some(1);
-        config.capacity_bytes = Some(2 * LARGE_BYTES as u64);
+        // One file, and the room for a purge of it.
+        config.capacity_bytes = Some(4 * LARGE_BYTES as u64);
     })
     .await;
     let mut files = cluster.commit_files([LARGE_BYTES; 2]).await;

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use futures::Stream;
 use pinrank_catalog::{Compare, FormatLevel, Transaction};
 use pinrank_core::api::{Acknowledgment, Retention};
-use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
+use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
@@ -62,8 +62,10 @@ impl TableWriter {
             fingerprint += input.hash_remaining_rows().await?;
             return records.acknowledge_repeat(record, fingerprint).await;
         }
+        tables.storage().check_upload_access().await?;
         input.max_item_count = self.context.max_row_item_count;
-        let upload = tables.storage().begin_upload().await?;
+        let table_id = TableId::generate();
+        let upload = tables.storage().for_table(table_id).begin_upload().await?;
         let upload = upload.with_reference_grant(self.reference_grant.clone());
         let staged = match stage_rows(&upload, &mut input).await {
             Err(error) if input.has_source_failed => return Err(error),
@@ -91,9 +93,9 @@ impl TableWriter {
         let preloader = &*self.context.preloader;
         preloader.locate_shards().await;
         SegmentPlacement::default().place_segments(&mut entry, None, preloader);
-        let creation = tables.prepare_create(name, retention, entry).await?;
+        let creation = tables.prepare_table(name, table_id, retention, entry).await?;
         let snapshot = creation.snapshot();
-        let (table_id, segments) = (snapshot.id.table_id, snapshot.list_segments());
+        let segments = snapshot.list_segments();
         let preload = async {
             let schema = &snapshot.schema;
             preloader.check_capacity(table_id, schema, &[], &segments).await?;

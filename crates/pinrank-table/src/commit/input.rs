@@ -100,6 +100,7 @@ impl TableWriter {
         let upload = upload.with_reference_grant(self.reference_grant.clone());
         let pin = self.pin_written_table(&write).await.map_err(convert_unfenced_error)?;
         let (table_id, schema) = (pin.table_id, pin.schema.clone());
+        let upload = upload.with_table(table_id);
         let key = RequestKey::new(table_id, &request_id);
         if let Some(record) = key.read_record(tables.catalog()).await? {
             drop(pin);
@@ -119,6 +120,10 @@ impl TableWriter {
         }
         let blocklist = InputCheck::new(tables, &write.table, table_id, &pin.blocklist).await?;
         drop(pin);
+        // A small merge stores no file.
+        if let InputKind::Upsert(_) = kind {
+            tables.storage().check_upload_access().await?;
+        }
         let batches = open_batches(schema.clone());
         let mut reader =
             InputReader::new(schema.clone(), Some(blocklist), tables.upload_budget(), batches);

@@ -24,7 +24,7 @@ const ERASURE_EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 /// Several nodes end expired leases, so that the failure of one delays no expiry.
 const LEASE_EXPIRY_NODE_COUNT: usize = 3;
 /// The coordinator of this ID does the work that belongs to no existing table.
-const CLUSTER_TASKS_ID: TableId = TableId([0; 16]);
+pub(super) const CLUSTER_TASKS_ID: TableId = TableId([0; 16]);
 
 /// A table that this node maintains.
 struct MaintainedTable {

@@ -117,6 +117,7 @@ pub(crate) enum Mutation {
         /// `None` selects the segments that reference `packs` when the write commits.
         segments: Option<BTreeSet<FileId>>,
         packs: BTreeSet<FileId>,
+        /// Whether its files may use the disks' reserve.
         is_purge: bool,
     },
     /// Replaces the patches of each of `segments` by one.

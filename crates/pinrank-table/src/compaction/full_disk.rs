@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pinrank_catalog::Revision;
 use pinrank_core::{Error, ErrorCode, FileId, Result};
 
-use super::PurgeKind;
+use super::{Policy, PurgeKind, Targets};
 use crate::commit::Mutation;
 use crate::{TableSelector, TableWriter};
 
@@ -42,6 +42,12 @@ impl TableWriter {
                 Err(error) if error.code == ErrorCode::Overloaded && pack_count > 1 => {
                     pack_count /= 2
                 }
+                // The smallest step is one pack and one of its segments.
+                Err(error) if error.code == ErrorCode::Overloaded => {
+                    let packs = vec![packs.remove(0)];
+                    let targets = Targets { packs, ..Targets::new(Policy::SparsePacks) };
+                    self.run_rounds(table, &targets, Some(purge)).await?
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -54,7 +60,8 @@ impl TableWriter {
     /// the disks' reserve, which repairs and the erasures of other tables need.
     ///
     /// Steady readers always have a lease. So an erasure accepts those that follow its takedown, and
-    /// waits after each job for the leases of its sources. A lease thus keeps those of only one job.
+    /// waits before each job for the leases of earlier sources. A lease thus keeps those of only one job,
+    /// also across restarts and erasures.
     pub(super) async fn run_job_with_collection(
         &self,
         table: TableSelector<'_>,
@@ -74,15 +81,12 @@ impl TableWriter {
                     purge.cause.message, table.name
                 )));
             }
-            let (segments, packs) = (segments.clone(), packs.clone());
-            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true })
-                .await?;
-            match purge.kind {
-                PurgeKind::Manual => Ok(()),
-                PurgeKind::Erasure { blockers, .. } => {
-                    tables.wait_for_earlier_leases(table, blockers).await
-                }
+            if let PurgeKind::Erasure { blockers, .. } = purge.kind {
+                tables.wait_for_earlier_leases(table, blockers).await?;
             }
+            let (segments, packs) = (segments.clone(), packs.clone());
+            let mutation = Mutation::Compact { segments, packs, is_purge: true };
+            self.commit_mutation(table, mutation).await.map(drop)
         };
         match run_job().await {
             Err(error) if error.code == ErrorCode::Overloaded => {}

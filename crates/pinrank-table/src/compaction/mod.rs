@@ -47,12 +47,11 @@ struct Targets {
     segments: BTreeSet<FileId>,
     /// The packs whose live blobs move. So their segments are rewritten too.
     packs: Vec<FileId>,
-    is_purge: bool,
 }
 
 impl Targets {
     fn new(policy: Policy) -> Self {
-        Self { policy, segments: BTreeSet::new(), packs: Vec::new(), is_purge: false }
+        Self { policy, segments: BTreeSet::new(), packs: Vec::new() }
     }
 }
 
@@ -173,7 +172,6 @@ impl TableWriter {
                     .copied()
                     .collect();
                 let segments = names_segments.then_some(segments);
-                let is_purge = targets.is_purge;
                 async move {
                     if let Some(purge) = incremental_purge {
                         return self
@@ -181,9 +179,12 @@ impl TableWriter {
                             .boxed()
                             .await;
                     }
-                    self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge })
-                        .await
-                        .map(drop)
+                    self.commit_mutation(
+                        table,
+                        Mutation::Compact { segments, packs, is_purge: false },
+                    )
+                    .await
+                    .map(drop)
                 }
             };
             // Concurrent jobs that select by packs could rewrite the same segments.

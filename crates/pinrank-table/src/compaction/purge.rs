@@ -125,12 +125,11 @@ impl TableWriter {
     ) -> Result<Targets> {
         let tables = &self.context.tables;
         let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-        let targets =
-            match ids {
-                Some(ids) => self.find_erased_rows(pin.snapshot(), ids).await,
-                None => (find_purged_packs(&self.context, pin.snapshot()).await)
-                    .map(|packs| Targets { packs, is_purge: true, ..Targets::new(Policy::Purge) }),
-            };
+        let targets = match ids {
+            Some(ids) => self.find_erased_rows(pin.snapshot(), ids).await,
+            None => (find_purged_packs(&self.context, pin.snapshot()).await)
+                .map(|packs| Targets { packs, ..Targets::new(Policy::Purge) }),
+        };
         self.report_dropped_table(table, targets).await
     }
 
@@ -157,7 +156,6 @@ impl TableWriter {
         Ok(Targets {
             packs: Vec::from_iter(packs),
             segments: rows.iter().map(|row| row.segment).collect(),
-            is_purge: true,
             ..Targets::new(Policy::SparsePacks)
         })
     }

@@ -1,7 +1,7 @@
 //! Carries out erasures: a purge, the expiry of all earlier versions, and the deletion of their
 //! files. Each step is recorded by CAS, so any coordinator can resume it. See journal/erasure.md.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use pinrank_catalog::Revision;
@@ -21,15 +21,21 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets watches and running reads pass a revision before its history is discarded.
 const HISTORY_DELAY: Duration = Duration::from_secs(2);
 
+/// The task that advances some erasures of one table.
+struct ErasureTask {
+    erasure_ids: HashSet<String>,
+    handle: AbortOnDropHandle<()>,
+}
+
 impl TableWriter {
     /// Keeps one task running for each table that has unfinished erasures and that this node
     /// coordinates. Never returns. [`Self::run_maintenance`] includes it.
     pub async fn run_erasures(&self) {
-        let mut tasks = HashMap::<TableId, AbortOnDropHandle<()>>::new();
+        let mut tasks = HashMap::<TableId, ErasureTask>::new();
         loop {
             sleep(POLL_INTERVAL).await;
             tasks.retain(|&table_id, task| {
-                !task.is_finished() && self.is_table_coordinator(table_id)
+                !task.handle.is_finished() && self.is_table_coordinator(table_id)
             });
             if !self.may_coordinate_tables() {
                 continue;
@@ -42,14 +48,33 @@ impl TableWriter {
                 erasures_by_table.entry(erasure.status.table_id).or_default().push(erasure);
             }
             for (table_id, erasures) in erasures_by_table {
-                if self.is_table_coordinator(table_id) {
-                    tasks.entry(table_id).or_insert_with(|| {
-                        AbortOnDropHandle::new(tokio::spawn(
-                            self.clone().advance_erasures(erasures),
-                        ))
-                    });
+                if let Some(task) = tasks.get(&table_id) {
+                    self.describe_waits(task, erasures).await;
+                } else if self.is_table_coordinator(table_id) {
+                    let erasure_ids =
+                        erasures.iter().map(|erasure| erasure.status.erasure_id.clone()).collect();
+                    let handle = tokio::spawn(self.clone().advance_erasures(erasures));
+                    let handle = AbortOnDropHandle::new(handle);
+                    tasks.insert(table_id, ErasureTask { erasure_ids, handle });
                 }
             }
+        }
+    }
+
+    /// Gives the `erasures` that wait for the end of `task` the blockers of its purge.
+    async fn describe_waits(&self, task: &ErasureTask, mut erasures: Vec<Erasure>) {
+        erasures.retain(|erasure| erasure.stage == Stage::Purging);
+        let (running, waiting): (Vec<_>, Vec<_>) = (erasures.into_iter())
+            .partition(|erasure| task.erasure_ids.contains(&erasure.status.erasure_id));
+        let blockers = running.first().map_or(Vec::new(), |Erasure { status, .. }| {
+            let describe = |blocker| format!("erasure {} goes first: {blocker}", status.erasure_id);
+            status.blockers.iter().map(describe).collect()
+        });
+        for mut erasure in waiting {
+            // The next poll repeats a failed update.
+            let _ = erasure
+                .update(self.context.tables.catalog(), Stage::Purging, blockers.clone())
+                .await;
         }
     }
 
@@ -198,8 +223,10 @@ impl Tables {
             _ => None,
         };
         let revisions = erasures.iter().filter_map(get_revision).collect();
+        let Some(first) = erasures.first() else { return Ok(()) };
+        let storage = &self.storage().for_table(first.status.table_id);
         let list_blockers = |revision| async move {
-            let blockers = self.storage().list_deletion_blockers(revision).await?;
+            let blockers = storage.list_deletion_blockers(revision).await?;
             match blockers.is_empty() {
                 true => self.storage().remove_query_data(revision).await,
                 false => Ok(blockers),

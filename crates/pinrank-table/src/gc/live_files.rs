@@ -137,6 +137,7 @@ impl TableFiles {
         let segments = collect_segments(&references).await;
         let describe_failure = |file: FileRef, error: Error| UnreadableFile {
             table: view.state.name.clone(),
+            table_tag: Some(log.table_id().into()),
             file_id: file.id,
             error: error.to_string(),
         };

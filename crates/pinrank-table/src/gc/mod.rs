@@ -66,7 +66,7 @@ impl Tables {
     ) -> Result<GarbageReport> {
         let (log, view, floor) = self.run_collection(table.into()).await?;
         let mut blockers = list_blockers(&log, &view, floor).await?;
-        blockers.extend(self.storage().list_deletion_blockers(Revision::MAX).await?);
+        blockers.extend(log.storage.list_deletion_blockers(Revision::MAX).await?);
         let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
         Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
     }

@@ -56,9 +56,20 @@ impl Tables {
         retention: Retention,
         entry: LogEntry,
     ) -> Result<PreparedAppend> {
+        self.prepare_table(name, TableId::generate(), retention, entry).await
+    }
+
+    /// Like [`Self::prepare_create`]. `table_id` must be new.
+    pub(crate) async fn prepare_table(
+        &self,
+        name: &str,
+        table_id: TableId,
+        retention: Retention,
+        entry: LogEntry,
+    ) -> Result<PreparedAppend> {
         validate_retention(retention)?;
         let condition = Compare::absent(format_head_key(name)?);
-        let snapshot = Snapshot::create(TableId::generate(), &entry)?;
+        let snapshot = Snapshot::create(table_id, &entry)?;
         let keys = TableKeys(snapshot.id.table_id);
         let mut prepared = self.prepare_version(name, condition, snapshot, entry).await?;
         let state = TableState { name: name.to_owned(), retention, floor: 1 };
@@ -102,7 +113,8 @@ impl Tables {
         let Snapshot { id, ref mut summary, .. } = snapshot;
         summary.cluster_time_ms = summary.cluster_time_ms.max(self.clock().read_time_ms().await?);
         summary.unix_time_ms = chrono::Utc::now().timestamp_millis();
-        let (payload, upload) = Payload::write(self.storage(), entry).await?;
+        let (payload, upload) =
+            Payload::write(&self.storage().for_table(id.table_id), entry).await?;
         let record = LogRecord { id, summary: summary.clone(), payload };
         let operations = [
             Operation::put(format_head_key(name)?, encode_value(&id)),

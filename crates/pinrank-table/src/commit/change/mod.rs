@@ -38,7 +38,7 @@ use crate::commit::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use crate::commit::validation::{extend_schema, has_large_values, hash_map_order};
 use crate::commit::write_lock::STALE_COUNT_TO_EXCLUDE_WRITES;
 use crate::commit::{Mutation, TableWriter};
-use crate::compaction::{BlocklistCompaction, PatchCompaction, PurgeEdit};
+use crate::compaction::{BlocklistCompaction, PatchCompaction, PurgeEdit, PurgeStep};
 use crate::dropped_blobs::DroppedBlobRecorder;
 use crate::fingerprint::Fingerprint;
 use crate::gc::UnmarkedErasures;
@@ -105,10 +105,11 @@ impl Change {
     ) -> Result<Self> {
         let (context, schema) = (&writer.context, &snapshot.schema);
         let kind = match *request.mutation {
-            Mutation::Compact { is_purge: true, .. } | Mutation::Purge(_) => UploadKind::Purge,
+            Mutation::Compact { is_purge: true, .. }
+            | Mutation::Purge(PurgeStep::ErasePatchRows { .. }) => UploadKind::Purge,
             _ => UploadKind::Rewrite,
         };
-        let files = WriteFiles::new(context.tables.storage(), kind);
+        let files = WriteFiles::new(&context.tables.storage().for_table(request.table_id), kind);
         let parts = Part::create_all(&request.mutation, schema, &files).await?;
         let edit = match &*request.mutation {
             Mutation::AddColumns { columns } => TableEdit::Schema(extend_schema(schema, columns)?),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::request_log::RETENTION_MS;
 use crate::Tables;
+use crate::commit::maintenance::CLUSTER_TASKS_ID;
 use crate::log::PayloadUpload;
 use crate::patch::ValueKey;
 
@@ -132,7 +133,12 @@ async fn read_list(tables: &Tables) -> Result<(KeyList, Revision)> {
 }
 
 async fn add_key(tables: &Tables, mut list: KeyList, revision: Revision) -> Result<()> {
-    let upload = tables.storage().begin_upload().await?.with_kind(UploadKind::Metadata);
+    let upload = tables
+        .storage()
+        .for_table(CLUSTER_TASKS_ID)
+        .begin_upload()
+        .await?
+        .with_kind(UploadKind::Metadata);
     let file = ValueKey::generate(&upload).await?.file;
     list.keys.push(ListedKey { file, creation_time_ms: tables.clock().now_ms() });
     write_list(tables, list, revision, PayloadUpload(Some(upload))).await

@@ -88,7 +88,7 @@ impl TableWriter {
         };
         let (rows, upload) = (
             resolve_rows(&snapshot, request.rows)?,
-            WriteFiles::new(tables.storage(), request.kind),
+            WriteFiles::new(&tables.storage().for_table(snapshot.id.table_id), request.kind),
         );
         let (upload, transform) = (
             upload.get_copy_upload(tables, &snapshot).await?,
