@@ -34,7 +34,7 @@ The index is complete if each blob in a snapshot's packs has a stored row or an 
 
 | Case | Rule |
 | --- | --- |
-| A compaction moves a live blob, and stops before the old pack's other segments are rewritten | Moved blobs get entries too |
+| A compaction moves a live blob, and stops before the old pack's other segments are rewritten | Moved blobs get entries too, unless no two segments share a pack. Listing them always made a plain purge commit a second version, to prune them |
 | A copy is discarded because all its rows were deleted meanwhile | The commit requires an entry for each row without a usable copy, and is stale otherwise |
 | A delete empties a segment, which its commit removes without I/O | Harmless while no two segments share a pack. One flag records that they may, and the segment then waits for a compaction |
 | Later code removes a segment in another way | A log entry that removes blobs without an edit of the index discards the index. The next erasure purges everything, and is still right |

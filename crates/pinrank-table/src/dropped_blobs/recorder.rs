@@ -21,6 +21,8 @@ pub(crate) type DroppedRows = (Arc<SegmentEntry>, RoaringBitmap);
 pub(crate) struct DroppedBlobRecorder {
     /// The rows of which `files` list every blob. They also list these segments' moved blobs.
     recorded_rows: HashMap<FileId, RoaringBitmap>,
+    /// Whether they omit the blobs in moved packs, which end with their only segment.
+    omits_moved_packs: bool,
     pub files: Vec<FileRef>,
 }
 
@@ -31,7 +33,10 @@ impl DroppedBlobRecorder {
         snapshot: &Snapshot,
         mut dropped: impl Iterator<Item = DroppedRows>,
     ) -> bool {
-        snapshot.dropped_blobs.state.is_none() || dropped.all(|rows| self.has_rows(&rows))
+        snapshot.dropped_blobs.state.is_none_or(|state| {
+            !(self.omits_moved_packs && state.has_shared_packs)
+                && dropped.all(|rows| self.has_rows(&rows))
+        })
     }
 
     fn has_rows(&self, (entry, positions): &DroppedRows) -> bool {
@@ -49,7 +54,14 @@ impl DroppedBlobRecorder {
         mut dropped: Vec<DroppedRows>,
         moved_packs: &BTreeSet<FileId>,
     ) -> Result<()> {
-        dropped.retain(|rows| snapshot.dropped_blobs.state.is_some() && !self.has_rows(rows));
+        let Some(IndexState { has_shared_packs, .. }) = snapshot.dropped_blobs.state else {
+            return Ok(());
+        };
+        if has_shared_packs && self.omits_moved_packs {
+            self.recorded_rows.clear();
+        }
+        self.omits_moved_packs = !has_shared_packs && !moved_packs.is_empty();
+        dropped.retain(|rows| !self.has_rows(rows));
         let schema = &snapshot.schema;
         let columns = [&[schema.id_column()], schema.blob_columns()].concat();
         let mut blobs = Vec::new();
@@ -57,7 +69,7 @@ impl DroppedBlobRecorder {
             let (segment_id, mut positions) = (entry.segment.file.id, dropped_positions.clone());
             match self.recorded_rows.get(&segment_id) {
                 Some(recorded) => positions -= recorded,
-                None if moved_packs.is_empty() => {}
+                None if moved_packs.is_empty() || !has_shared_packs => {}
                 None => drop(positions.insert_range(0..entry.segment.row_count)),
             }
             let addresses = Vec::from_iter(RowAddress::list_rows(segment_id, &positions));
@@ -71,9 +83,11 @@ impl DroppedBlobRecorder {
                     {
                         let part = handle.map(BlobHandle::get_stored_part);
                         let Some(BlobHandle { pack, length: 1.., .. }) = part else { continue };
-                        if dropped_positions.contains(address.position)
-                            || moved_packs.contains(&pack)
-                        {
+                        let is_listed = match moved_packs.contains(&pack) {
+                            true => has_shared_packs,
+                            false => dropped_positions.contains(address.position),
+                        };
+                        if is_listed {
                             blobs.push(DroppedBlob { key: compute_key(id), pack });
                         }
                     }

@@ -107,6 +107,35 @@ async fn blob_of_a_wholly_deleted_segment_is_found_in_the_pack_of_a_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purge_of_unshared_packs_is_one_version_and_lists_no_blob() {
+    let (cluster, node) = start_coordinator(FormatLevel::NEWEST).await;
+    append_segments(&node, 0..1).await;
+    let version = cluster.get_head().await.id.version;
+    assert_eq!(node.writer.compact(TABLE, true).await, Ok(version + 1));
+    assert_eq!(cluster.get_head().await.dropped_blobs.list_files().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_purge_lists_the_blobs_of_a_pack_that_an_update_has_shared_meanwhile() {
+    let (cluster, node) = start_coordinator(FormatLevel::NEWEST).await;
+    let rows = create_rows(0..4, 0);
+    node.commit(Write::Upsert(rows.clone())).await;
+    node.commit(Write::Delete(select_ids([0]))).await;
+    let source_id = cluster.get_head().await.segments[0].segment.file.id;
+    let mut purge = node.pause_before_commit(node.writer.compact(TABLE, true)).await;
+    node.commit(Write::SetComponent(select_ids([1]), 5)).await;
+    while cluster.get_head().await.find_segment(source_id).is_some() {
+        assert!(futures::poll!(&mut purge).is_pending());
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    drop(purge);
+    cluster.collect_old_versions().await;
+    assert!(cluster.stores_blob(&rows[&0]).await, "the purge has rewritten the update's copy");
+    node.erase_rows(&[2]).await;
+    assert!(!cluster.stores_blob(&rows[&2]).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn shared_patch_file_loses_only_the_erased_values() {
     let (cluster, node) = start_coordinator(FormatLevel::NEWEST).await;
     append_segments(&node, 0..4).await;
