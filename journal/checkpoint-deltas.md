@@ -23,6 +23,19 @@ values of erased rows. Folding the previous delta with the log entries since nee
 A new base is due when the deltas since the last one have cost as much as it did, the rule of ski rental. Only the newest checkpoint may act on that. Otherwise, with a long retention,
 each run of leased versions would start a base that no later checkpoint inherits.
 
+## Measurements
+
+The cluster of [the erasure runs](targeted-erasure.md#measurements), with 10% of the rows deleted and 6 retained versions. For 65 s it had about 3 to 4 takedowns a second and 8 leases, which
+caused 9 or 10 checkpoints. One run each; the bytes are those of new files and new checkpoint values, and the period has no new base.
+
+| kB written | 3 full segments | 30 |
+| --- | --- | --- |
+| Whole checkpoints (0.2.0) | 1,002 | 9,896 |
+| Deltas | 16 | 34 |
+
+A delta names each changed segment, so it grows with the table until the changes since the base have touched them all: about 30 bytes for each of 8,000 segments, and 2 for each row.
+The workers' gain is only tested, not timed: `worker_and_collector_read_no_bitmaps` deletes the base's bitmaps first.
+
 ## Sharing and collection
 
 A checkpoint's transaction requires that the checkpoint whose base it takes still exists. That is not enough: a collector may already have planned to delete both. So a plan that deletes a base

@@ -62,6 +62,16 @@ Each table was collected every 30 s, and listed in each round of the storage con
 | 128 comparisons in one transaction | They miss deletions, and a second etcd member does not confirm them |
 | **Read each table's keys without values, 42 tables in a call** | Chosen. The key count and the highest revision change with every put and deletion, and the reads are confirmed |
 
+etcd's calls a second, with one coordinator that is also a worker and one search node, in the fourth minute after the creation of empty tables (one run each):
+
+| Tables | 0.2.0 | Now |
+| --- | --- | --- |
+| 150 | 126 | 24 |
+| 1,500 | 944 | 31 |
+
+That includes the calls of the nodes themselves. In the first minute both releases made over 1,600 calls a second for 1,500 tables, because each table's first
+compaction check takes a range lease. The listing of all heads every 2 s is one call, but its size still grows with the tables.
+
 ## What a report counts
 
 `collect_garbage` counted the files for which that call wrote tombstones, so it reported 0 whenever the background

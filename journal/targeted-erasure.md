@@ -56,8 +56,29 @@ The whole purge replaces the key first, and then removes every patch. My first p
 erasure could then encrypt a later one's value under the key that the later one keeps. So the key is replaced last, in the commit that encrypts all values again. Its log entry grows
 with the inline patches, of which a table has at most 8,192, or 4 for each segment.
 
+## Measurements
+
+One coordinator, search node and worker with etcd on loopback; debug builds of 0.2.0 and of this change, one run each, on a machine that other builds saturated. The segments have
+262,144 rows with 4 components and an 8-byte blob, in 8 packs. 2.4 rows of each were taken down first, an hour's share. The table had no searches.
+
+| Erasing one row | 3 segments, before | 30, before | 3, after | 30, after |
+| --- | --- | --- | --- | --- |
+| Files replaced | 15 of 31 | 120 of 301 | 4 of 31 | 4 of 301 |
+| MB replaced | 46.5 of 50.7 | 417 of 507 | 15.1 | 15.1 |
+| Seconds | 8.3 | 40.1 | 6.2 | 6.5 |
+| Seconds from the release of a blocking lease | 5.2 | 5.6 | 5.4 | 5.0 |
+
+The four files are the segment, its pack list, one pack and the key. Most of the last row is fixed pauses.
+
+**What still grows with the table.** Under text queries, the last step waits until the search nodes have [refitted every fitted segment](bugs/erased-vector-in-query-profile.md). At 0.9 core-s
+for each of a node's 270 segments, that would be 4 core-minutes at 2 billion rows, so such an erasure can miss the goal of 60 s. I did not measure or change that. A coordinator's first
+erasure also reads every pack list, unless its scan for sparse packs has.
+
 ## Sparse packs
 
 The scan for sparse packs read every pack list each minute. A pack's referenced bytes change only when a segment is added or removed, so the scan now compares the segment list with
 that of its last run, and reads the lists of those segments and of the ones whose [fingerprints](garbage-collection.md) overlap. Stored dead-byte counts were rejected for the
 reason that rejected reference counts, and because a commit that removes a segment would have to read its list. A coordinator still reads all lists once when it takes a table over.
+
+In `scan_for_sparse_packs_reads_only_the_lists_that_a_change_affects`, the scan after the removal of one segment succeeds with the lists of all 4, or 40, unrelated segments deleted.
+The earlier scan read each of them. I did not time either.
