@@ -65,7 +65,9 @@ def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure, has_default
         assert not any(find_files([tmp_path], image) for image in images[::10])
         rows = table.scan(columns=["image"]).to_arrow().sort_by("id")
         assert rows["image"].to_pylist() == images[1::2]
-        other_table.upsert(create_photos(0, 10, 500_000))
+        # One pack of all ten would also need the room for its own purge.
+        for row_id in range(10):
+            other_table.upsert(create_photos(row_id, 1, 500_000))
 
 
 @pytest.fixture

@@ -123,7 +123,7 @@ impl TableWriter {
             reason: String::new(),
             rows: ChangedRows::from_creation(snapshot),
         };
-        let record = PreparedRecord::new(tables, vec![write]).await?;
+        let record = PreparedRecord::new(tables, table_id, vec![write]).await?;
         let ticket = upload.create_ticket();
         for ticket in
             creation.create_ticket().iter().chain(&record.create_ticket()).chain([&ticket])

@@ -304,7 +304,7 @@ impl TableQueue {
                 }
                 let (append, record) = tokio::try_join!(
                     tables.prepare_append(&self.table_name, base, entry),
-                    PreparedRecord::new(tables, std::mem::take(writes))
+                    PreparedRecord::new(tables, self.table_id, std::mem::take(writes))
                 )?;
                 *transaction = record.attach_to(std::mem::take(transaction), append.snapshot());
                 if append.create_ticket().or(record.create_ticket()).is_some() {

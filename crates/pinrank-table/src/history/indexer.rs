@@ -232,7 +232,7 @@ impl Indexer<'_> {
 
     /// Stores the entries, which end by `last_version`, as a run, and deletes the records that are indexed completely.
     async fn commit_step(&mut self, last_version: u64) -> Result<()> {
-        let (keys, storage) = (self.keys, self.tables.storage());
+        let (keys, storage) = (self.keys, &self.tables.storage().for_table(self.keys.0));
         let entries = sort_entries(std::mem::take(&mut self.entries)).await?;
         let writer = PartWriter::default().append_entries(entries).await?;
         let entry_count = writer.entry_count;

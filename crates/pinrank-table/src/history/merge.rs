@@ -89,7 +89,8 @@ impl Tables {
         drop(batches);
         output.entry_count += writer.entry_count;
         // No collection waits for a merge, so it must not use the reserve of a full disk.
-        let (part, upload) = writer.finish(self.storage(), UploadKind::Insert).await?;
+        let (part, upload) =
+            writer.finish(&self.storage().for_table(keys.0), UploadKind::Insert).await?;
         output.parts.extend(part);
 
         let mut compares = Vec::from_iter(input_keys.iter().map(Compare::present));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pinrank_catalog::{FormatLevel, Operation, Transaction, decode_record, encode_record};
 use pinrank_core::api::ChangeType;
-use pinrank_core::{CommitId, FileId, Result, TokenId};
+use pinrank_core::{CommitId, FileId, Result, TableId, TokenId};
 use pinrank_storage::UploadTicket;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -138,11 +138,12 @@ impl PreparedRecord {
     pub const OPERATION_COUNT: usize = 3;
 
     /// Encodes `writes`. It needs I/O only if they are too large for the catalog.
-    pub async fn new(tables: &Tables, writes: Vec<WriteRecord>) -> Result<Self> {
+    pub async fn new(tables: &Tables, table_id: TableId, writes: Vec<WriteRecord>) -> Result<Self> {
         if tables.catalog().get_format_level() < FormatLevel::RELEASE_0_3 {
             return Ok(Self { writes: None, upload: PayloadUpload(None) });
         }
-        let (writes, upload) = Payload::write(tables.storage(), writes).await?;
+        let (writes, upload) =
+            Payload::write(&tables.storage().for_table(table_id), writes).await?;
         Ok(Self { writes: Some(writes), upload })
     }
 

@@ -24,7 +24,7 @@ async fn commit_takedown(tables: &Tables, ids: &[i64], has_record: bool) -> Resu
     rows.add_ids(ChangeType::TakeDown, ids.iter().copied());
     let (operation, reason) = ("take_down".into(), format!("after {}", head.id.version));
     let write = WriteRecord { sequence: 0, operation, token_id: None, reason, rows };
-    let record = PreparedRecord::new(tables, vec![write]).await?;
+    let record = PreparedRecord::new(tables, head.id.table_id, vec![write]).await?;
     let mut transaction = Transaction::new(append.list_compares(), append.list_operations());
     if has_record {
         transaction = record.attach_to(transaction, append.snapshot());
