@@ -33,18 +33,19 @@ Takedowns wait while the queue handles the feed, so nothing there may visit ever
 
 `python -m benchmarks.table_size feed ROWS`: four nodes in two search groups, release builds, 16 cores of a busy machine. Five takedowns and five filtered searches a second run open loop meanwhile.
 
-| | 6.7 million rows, before | After | 67 million rows, before | After, two runs |
+| | 6.7 million rows, before | After | 67 million rows, before | After, three runs |
 | --- | --- | --- | --- | --- |
-| The merge | 2.2 s | 0.4 s | 162 s | 4.6 and 7.9 s |
-| Slowest takedown | 26 ms | 22 ms | 530 ms | 325 and 186 ms |
-| Slowest search | 25 ms | 20 ms | 1,765 ms | 289 and 295 ms |
-| Largest growth of a node's memory | 45 MB | 155 MB | 241 MB | 428 and 477 MB |
+| The merge | 2.2 s | 0.4 s | 162 s | 4.6, 7.9 and 6.7 s |
+| Slowest takedown | 26 ms | 22 ms | 530 ms | 325, 186 and 368 ms |
+| Slowest search | 25 ms | 20 ms | 1,765 ms | 289, 295 and 287 ms |
+| Largest growth of a node's memory | 45 MB | 155 MB | 241 MB | 428, 477 and 769 MB |
 
 The smaller feed has three chunks and is not divided, so its gain is that of the [ID index](id-index.md) alone. The larger one gains from both, which were not separated.
 
-**Takedowns exceeded their 150 ms.** The traces show them waiting 80 to 150 ms for their lookup while a node loaded its 128 patch files, and searches spending as long in the phase `load`. That
-build added up all segments' memory after each file. The first search after the commit then waited 260 ms for filter codes.
+**Takedowns exceeded their 150 ms,** for the one second in which the nodes load their patch files. The first guess was the accounting, which added up all segments' memory after each file. But the third run
+had running totals, and was no better. In it, pins and commits were slow too, which suggests too few cores: four nodes on 16 cores each join 16 files at a time. That is not confirmed.
+The first search after the commit waits about 250 ms for filter codes.
 
 ## What remains
 
-The table's coordinator grew by 64 to 71 bytes for each row of the feed. By the data structures, 29 of them last until the commit, which is 6 GB for 200 million rows. It also sends every ID to every node of a group.
+The table's coordinator grew by 64 to 115 bytes for each row of the feed. By the data structures, 29 of them last until the commit, which is 6 GB for 200 million rows. It also sends every ID to every node of a group.
