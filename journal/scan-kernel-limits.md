@@ -6,6 +6,8 @@ The residual kernel took a third of a search node's CPU, at an estimated 55% of 
 took as much again. The goal was three times a node's capacity, with AVX2 as with AVX-512. **The kernels gave about 3% of it.**
 [Fitting to several languages](scan-query-fitting.md#several-languages-the-mean-is-not-enough) gave 1.0 to 1.5 times.
 
+[A later AVX2 kernel](scan-steady-state.md) unpacks pairs after all, and that entry measures what thresholds leave.
+
 ## Method
 
 A Xeon guest (family 6, model 207) at a load average of 35 to 60 on 32 vCPUs, without hardware counters. Whole runs differed by up to 1.5 times.

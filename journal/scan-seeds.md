@@ -7,7 +7,7 @@ not show why: `:editors` has 40 ready masks that are independent of the rows. It
 ones from 0.1% to 90%, dates in row order, and agencies that own topics. A query then refined 2,600 rows, against 620 with its final threshold
 given in advance, and that oracle took 0.8 of the time.
 
-The segments that give a seed changed with [the continuous scan](search-scheduling.md#the-continuous-scan).
+The segments that give a seed changed with [the continuous scan](search-scheduling.md#the-continuous-scan), and [again later](scan-steady-state.md).
 
 ## Method
 
