@@ -85,6 +85,28 @@ Eight nodes of 0.2.0 under `cluster up`, with 24 shards of 132,000 rows, were up
 moved. None of 1,849 searches failed or was wrong, and the longest took 57 ms. A search had 4.1 to 4.2 parts before and after, where a group has 4 nodes, and 4.6 with a node killed.
 That cluster prefers its first group, so this shows the migration and not the choice.
 
+Eight one-core search nodes in two groups, on a busy machine, had 4.2M rows, 500 searches a second and two slowed nodes. A search had 5.1 to 5.4 parts, lookups and batches included, against 5.2 to 6.3 with 0.2.0. The p99 of
+four windows was 86 to 182 ms against 93 to 739. These are debug builds with different scans and one run each, so they rank nothing.
+
+### On separate machines
+
+One run before and one after, each on 32 search nodes of 8 cores in four groups. The second had tiny blobs, other hosts, and also the new admission and faster scans, so the layout's own gain is not known.
+
+| Steady windows | Shedding | The ring |
+| --- | --- | --- |
+| Editors' p50; p99, ms | 85 to 156; 200 to 500 | 61 to 89; 153 to 209 |
+| Mean ranking, ms | 105 | 67 |
+| Parts of a search, with batches, lookups and hedges | 26 | 11.6, or 1.45 for each node of a group |
+| Shard moves in 10 s | 1 to 7 | 17 to 33 |
+
+**Both goals are missed:** a p99 of 100 ms, and 1.2 parts for each node. The simulation had predicted a ranking of 61 ms and 1.18 parts. What to try next:
+
+- Seven slow nodes did 11% of the work but gave 59% of the last replies. The delay's exponent leaves them a share; batches could take that share instead of searches.
+- The moves began after 20 s, when the probes had established speeds from 0.5 to 2.6 billion pairs a second, and went on for two minutes. Fast nodes did most of the loads, so the cause is probably new cuts by
+  speed and not compaction. Under steal such cuts gain no latency in the model. Cuts near the present ones, or a longer window, would move less.
+- Refused parts rose to 0.3 a search during those moves. A commit preloads a segment on the owners of its shard, but not on the target of a move, which may be the cause.
+- One stall of a coordinator fired 5 to 7 hedges in one search. The shorter silence makes that likelier.
+
 ## Cutting the ring
 
 The stored owners keep their format, so nodes of 0.2.0 route by them. The planned arcs are in a trailing record; without it they are derived from the owners' positions.
