@@ -1,6 +1,7 @@
 //! A segment's filtered columns as codes in scan order, under the patches of recent versions.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
@@ -45,6 +46,8 @@ struct Version {
 #[derive(Default)]
 pub(crate) struct FilterCodes {
     versions: Mutex<Vec<Version>>,
+    /// The size of `versions`. The cache reads it for all segments under a lock that requests need.
+    byte_count: AtomicUsize,
     /// Lets concurrent requests share a long encoding.
     pub encoding_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -71,7 +74,9 @@ impl FilterCodes {
             Some(version.encoded.clone())
         };
         let found = request.columns.iter().map(find_column).collect();
-        remove_old_versions(&mut versions, now);
+        if remove_old_versions(&mut versions, now) {
+            self.measure_versions(&versions);
+        }
         found
     }
 
@@ -85,7 +90,9 @@ impl FilterCodes {
         for encoded in versions.iter_mut().filter_map(|version| version.encoded.as_mut()) {
             encoded.codes = Arc::new(encoded.codes.reorder_rows(index));
         }
-        *self.versions.lock() = versions;
+        let mut stored_versions = self.versions.lock();
+        *stored_versions = versions;
+        self.measure_versions(&stored_versions);
     }
 
     /// Returns the columns of `schema` that have codes.
@@ -108,7 +115,9 @@ impl FilterCodes {
     }
 
     pub fn remove_column(&self, column: &Arc<FilterColumn>) {
-        self.versions.lock().retain(|version| !Arc::ptr_eq(&version.column, column));
+        let mut versions = self.versions.lock();
+        versions.retain(|version| !Arc::ptr_eq(&version.column, column));
+        self.measure_versions(&versions);
     }
 
     /// Returns how many of `columns` have no version.
@@ -119,13 +128,18 @@ impl FilterCodes {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let versions = self.versions.lock();
+        self.byte_count.load(Ordering::Relaxed)
+    }
+
+    /// It follows each change of the locked `versions`.
+    fn measure_versions(&self, versions: &[Version]) {
         let list_encoded = || versions.iter().filter_map(|version| version.encoded.as_ref());
         let mut leases = Vec::from_iter(list_encoded().map(|encoded| &encoded.lease));
         leases.sort_by_key(|lease| Arc::as_ptr(lease));
         leases.dedup_by_key(|lease| Arc::as_ptr(lease));
-        ColumnCodes::count_bytes(list_encoded().map(|encoded| &*encoded.codes))
-            + leases.iter().map(|lease| lease.memory_bytes()).sum::<usize>()
+        let code_bytes = ColumnCodes::count_bytes(list_encoded().map(|encoded| &*encoded.codes));
+        let lease_bytes: usize = leases.iter().map(|lease| lease.memory_bytes()).sum();
+        self.byte_count.store(code_bytes + lease_bytes, Ordering::Relaxed);
     }
 
     /// Returns how to derive the requested codes from the existing versions.
@@ -160,6 +174,7 @@ impl FilterCodes {
             });
         }
         remove_versions(&mut versions, |_, newer_count| newer_count >= MAX_VERSION_COUNT);
+        self.measure_versions(&versions);
     }
 }
 
@@ -198,11 +213,14 @@ impl Version {
     }
 }
 
-fn remove_old_versions(versions: &mut Vec<Version>, now: Instant) {
+/// Returns whether it has removed any.
+fn remove_old_versions(versions: &mut Vec<Version>, now: Instant) -> bool {
+    let version_count = versions.len();
     let is_idle = |version: &Version| version.last_use_time + VERSION_IDLE_TIMEOUT <= now;
     if versions.iter().any(is_idle) {
         remove_versions(versions, |version, newer_count| newer_count > 0 && is_idle(version));
     }
+    versions.len() < version_count
 }
 
 /// Passes each version to `is_removed`, with the number of its column's more recently used ones.
