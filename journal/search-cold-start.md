@@ -115,3 +115,20 @@ needs that headroom for as long as the refits take, or a table that has been sea
 **Replaced segments cost CPU too.** A batch that is pinned before a compaction scans the replaced segments alone, 4 queries at a time and limited by memory bandwidth. We estimate 10 ns a row
 for each slice, so with a third of the rows replaced 1.3 of 6 threads here. That probably explains why the parts' time did not fall with the segment count. Holding such slices
 until more can share a scan was rejected, because a coordinator ranks only one slice ahead at a time.
+
+**Results.** The commit before these changes against a build with them and with the scanner's changes up to c3771131, in turn, for 40 s and then at capacity. No answer was wrong, and
+batches kept their pace except in the last row.
+
+| Build | p50 / p99 in the first four windows, ms | Answered a second at capacity | Segments after 10 and 50 s | Cores that the node got |
+| --- | --- | --- | --- | --- |
+| Before | 146 to 166 / refusals | 1,061 | 135, 127 | 5 to 7 |
+| After | 44 / 305, 37 / 86, 33 / 161, 28 / 66 | 2,736 | 96, 46 | 5.5 to 7 |
+| Before | 133 to 161 / refusals | 1,255 | 135, 121 | Not examined |
+| After | 113 / 305, 88 / 199, 53 / 120, 53 / 122 | 2,042 | 99, 52 | About 7 |
+| After; its partner was cancelled | Over 280 / refusals | 1,309 | 105, 85 | 3 to 5 |
+
+**The goal of 50 ms in every window is missed,** and a quiet machine was not available. In a profile of the first 400 ms, the scan threads had no page faults but only 2.3 cores, and first keyword filters took up to 1.7.
+With 60 jobs on the one overloaded node, the first row took 0.73 s, and 0.78 s at p95.
+
+**Jobs in shard order.** On 32 nodes with [contiguous arcs](search-layout.md), a job still took 41 s. One healthy node loaded 24 outputs in 30 s and none in the 30 s before, and another none in 100 s: jobs were planned
+in the order of their shards, so all concurrent ones went to the same nodes. They now follow the bit-reversed shard index. That is unverified until it has run on separate machines.

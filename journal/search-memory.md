@@ -168,12 +168,14 @@ A replaced segment stayed for 60 s, in case a batch was pinned to it. During a l
 | --- | --- | --- |
 | 20GiB, at the end of the load | 6.5 to 6.7 | 8.2 to 8.6 |
 | 20GiB, after 50 s of compaction under batches | 9.0 | 11.3 |
+| 20GiB, after 60 s, when nearly all is merged | 9.4 | 11.9 to 12.3 |
 | 9GiB and `MIMALLOC_PURGE_DELAY=500`, the same at 660 searches a second | 6.9, because the replaced rows move to files | 8.5, with 15,000 page faults a second instead of 50 |
 
 **The goal of 8 GiB is missed.** Even with constant purges, masks, loads and partly used pages add 1.2 to 1.6 GiB, so it needs smaller rows. Moving replaced rows to files while the budget has room
 was rejected: it takes the one background thread from refits and merges, to save memory that the operator has granted.
 
-After each patch file a node measured all its segments. It now subtracts the file from the headroom of the last measurement, and measures only when that is used up.
+After each patch file a node measured all its segments. It now subtracts the file from the headroom of the last measurement, and measures only when that is used up. Filter codes keep their size, because measuring them
+for all segments took about 10 ms every 2 s, under the cache's lock.
 
 ## The preload as the check
 

@@ -320,3 +320,12 @@ A scan took at least 16 batch queries. Beside 20 interactive ones that is 44% of
 now only fill a scan up to 24, below which memory bandwidth dominates, or else get a third as many as the interactive ones. This follows from the arithmetic; the machine was too noisy to time it alone.
 
 On 500 machines the first row of 60 batches took 1.1 s, and 2.3 s at p95. A first slice has 2 queries and later ones 4, so the smallest request of under 16 queries now goes first. That needs no new message field.
+
+## Does a part take one cycle?
+
+On separate machines a healthy node made 4,600 segment scans a second, which suggested a cycle of 16 ms, but its parts took 30 ms. No query was retried, and seeds are no separate stage. The count includes the scans of replaced
+segments for batches, and a fast node holds more than the mean share. Little's law avoids both: about 12.5 interactive queries a scan, at 780 parts a second that each visit about two thirds of the segments, give 24 ms. The last
+segment's own scan adds about 3 ms, and rescoring and columns 1 or 2. So it is probably one cycle. The two thirds are an average over all nodes; the cycle was not timed directly.
+
+That node's parts took 28 to 33 ms at anything from 680 to 1,030 parts a second, while it read 330M rows a second, or about 27 GB/s. So memory bandwidth sets its cycle, and fewer rows on each node would shorten it: two groups
+of 16 instead of four of 8. **Not built:** having all threads share the oldest scan, which could save those 3 ms.

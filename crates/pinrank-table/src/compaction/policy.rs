@@ -65,7 +65,11 @@ impl Policy {
             }
         }
         let mut jobs = Vec::from_iter(tiers[FULL_TIER].iter().map(|&entry| vec![entry]));
-        jobs.extend(filled_shards.into_values().filter(|_| self != Self::SmallSegments));
+        // Adjacent shards are on the same search nodes, so concurrent jobs take distant ones.
+        let mut filled_shards = Vec::from_iter(filled_shards);
+        filled_shards.sort_by_key(|(shard, _)| shard.get_index().reverse_bits());
+        let shard_jobs = filled_shards.into_iter().map(|(_, entries)| entries);
+        jobs.extend(shard_jobs.filter(|_| self != Self::SmallSegments));
         let mut candidates = Vec::new();
         for (tier, entries) in tiers[..FULL_TIER].iter().enumerate() {
             let merges_tier = self.merges_tier(tier, entries.len());
@@ -240,7 +244,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn filled_shards_are_merged_by_themselves() {
+    fn filled_shards_are_merged_by_themselves_and_distant_ones_first() {
         let create_segment = |index: usize| {
             let segment = create_entry(50_000, 700).segment;
             Arc::new(SegmentEntry::new(SegmentRef {
@@ -252,7 +256,7 @@ pub(crate) mod tests {
         let list_shard = |shard| {
             segments.iter().skip(shard).step_by(7).map(|entry| entry.segment.file.id).collect()
         };
-        let expected: Vec<BTreeSet<_>> = (0..6).map(list_shard).collect();
+        let expected: [BTreeSet<_>; 6] = [0, 4, 2, 1, 5, 3].map(list_shard);
         assert_eq!(Policy::LargeSegments.plan_jobs(&segments, |_| false), expected);
         assert!(Policy::SmallSegments.plan_jobs(&segments, |_| false).is_empty());
     }
