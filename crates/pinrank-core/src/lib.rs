@@ -11,6 +11,7 @@ mod id;
 pub mod ipc;
 mod json;
 pub mod memory_limit;
+pub mod memory_pool;
 mod metrics;
 mod predicate;
 mod scalar;

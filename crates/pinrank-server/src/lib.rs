@@ -10,7 +10,7 @@ mod reply;
 mod request_body;
 mod status;
 mod ticket;
-mod upload_quota;
+mod upload_memory;
 
 pub use node::{Node, NodeConfig, RecoveredTable, RecoveryReport, TlsPaths, describe_recovery};
 pub use pinrank_search::{LocalDirectory, RoutingConfig, SearchConfig};

@@ -1,18 +1,17 @@
 """HTTP clients that stop reading."""
 
 import http.client
-import json
 from contextlib import ExitStack, closing
 from urllib.parse import urlparse
 
 import pyarrow as pa
-import requests
 
+from support.cluster import wait_until
 from support.data import create_table, generate_photos
+from support.http import read_request_memory
 
 BLOB_BYTES = 64 << 20
-# Large replies may take 1.25 GiB of a coordinator's memory.
-MAX_UNREAD_REPLY_COUNT = 20
+UNREAD_REPLY_COUNT = 3
 
 
 def test_unread_replies_are_charged_to_the_memory_budget(private_cluster):
@@ -25,10 +24,10 @@ def test_unread_replies_are_charged_to_the_memory_budget(private_cluster):
     headers = {"authorization": f"Bearer {private_cluster.token}"}
     with ExitStack() as stack:
         responses = []
-        for _ in range(MAX_UNREAD_REPLY_COUNT + 1):
+        for _ in range(UNREAD_REPLY_COUNT):
             connection = http.client.HTTPConnection(urlparse(base_url).netloc, timeout=60)
             stack.enter_context(closing(connection)).request("GET", path, headers=headers)
             responses.append(connection.getresponse())
-        assert json.load(responses[-1])["code"] == "OVERLOADED"
-        assert len(responses[0].read()) == len(responses[1].read()) == BLOB_BYTES
-        assert requests.get(base_url + path, headers=headers, timeout=60).status_code == 200
+        assert read_request_memory(private_cluster, "bulk_reads") >= UNREAD_REPLY_COUNT * BLOB_BYTES
+        assert {len(response.read()) for response in responses} == {BLOB_BYTES}
+        wait_until(lambda: read_request_memory(private_cluster, "bulk_reads") == 0)

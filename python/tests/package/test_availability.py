@@ -38,9 +38,15 @@ def test_actions_without_a_request_id_succeed_during_a_rolling_restart(private_c
     assert table.list_tags() == []
 
 
-def test_stalled_streams_leave_memory_for_small_searches(private_cluster, large_photos):
-    create_table(private_cluster.connect_client(), "photos", large_photos)
-    url, token = private_cluster.urls[0], private_cluster.token
+@pytest.fixture
+def small_cluster(tmp_path):
+    with Cluster(tmp_path, "--request-memory=512MiB", node_count=1) as cluster:
+        yield cluster
+
+
+def test_stalled_streams_leave_memory_for_small_searches(small_cluster, large_photos):
+    create_table(small_cluster.connect_client(), "photos", large_photos)
+    url, token = small_cluster.urls[0], small_cluster.token
     # Otherwise gRPC may enlarge its receive window until whole results fit, and no stream stalls.
     batch_client = StockClient(url, token, generic_options=[("grpc.http2.bdp_probe", 0)])
     editor_client = StockClient(url, token)

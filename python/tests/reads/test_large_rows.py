@@ -13,7 +13,7 @@ from support.flight import StockClient
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+    with Cluster(tmp_path / "cluster", "--request-memory=2GiB", node_count=1) as cluster:
         yield cluster
 
 

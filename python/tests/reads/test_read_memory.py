@@ -24,14 +24,14 @@ from support.data import (
     generate_vectors,
 )
 from support.flight import StockClient, expect_error
-from support.http import open_connection, post_search
+from support.http import open_connection, post_search, read_request_memory
 
 TOKEN_SHARE_BYTES = 1 << 30
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+    with Cluster(tmp_path / "cluster", "--request-memory=2GiB", node_count=1) as cluster:
         yield cluster
 
 
@@ -54,22 +54,26 @@ def limit_memory_growth(cluster, max_bytes):
 
 
 @contextmanager
-def stall_streams(cluster, token, **request):
-    """Open Flight streams, without reading them, until one is refused."""
+def stall_streams(cluster, token, stream_count, **request):
+    """Open `stream_count` Flight streams without reading them, or fewer if one is refused."""
     # Otherwise gRPC may enlarge its receive window until whole results fit.
     options = [("grpc.http2.bdp_probe", 0)]
     consumer, streams = StockClient(cluster.urls[0], token, -1, generic_options=options), []
     try:
-        with pytest.raises(pa.ArrowException, match="OVERLOADED"):
-            streams.extend(consumer.open_stream(table="photos", **request) for _ in range(50))
+        try:
+            for _ in range(stream_count):
+                streams.append(consumer.open_stream(table="photos", **request))
+        except pa.ArrowException as error:
+            if "OVERLOADED" not in str(error):
+                raise
         yield streams
     finally:
         for stream in streams:
             stream.cancel()
 
 
-def count_admitted_streams(cluster, token, **request):
-    with stall_streams(cluster, token, **request) as streams:
+def count_admitted_streams(cluster, token, stream_count, **request):
+    with stall_streams(cluster, token, stream_count, **request) as streams:
         return len(streams)
 
 
@@ -105,8 +109,8 @@ def test_search_that_repeats_the_largest_rows_takes_little_memory(cluster, clien
 def test_lookup_reserves_the_size_of_its_row(cluster, client, column):
     value = bytes(50 << 20)
     create_table(client, "photos", create_rows([0], QUERIES[:1], **{column: [value]}))
-    with stall_streams(cluster, cluster.token, ids=[0], columns=[column]) as streams:
-        assert len(streams) * len(value) <= TOKEN_SHARE_BYTES
+    with stall_streams(cluster, cluster.token, 3, ids=[0], columns=[column]) as streams:
+        assert read_request_memory(cluster, "bulk_reads") >= 3 * len(value)
         assert streams[0].read_all()[column][0].as_py() == value
 
 
@@ -120,7 +124,8 @@ def test_unread_downloads_leave_memory_for_small_searches(cluster, client):
             response = stack.enter_context(connection.getresponse())
             if response.status != 200:
                 break
-        assert json.load(response)["code"] == "OVERLOADED"
+        # No request is refused if the first ones have stalled for long enough to be evicted.
+        assert read_request_memory(cluster, "bulk_reads") >= 0.99 * TOKEN_SHARE_BYTES
         editor = StockClient(cluster.urls[0], cluster.token)
         assert len(editor.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 1
         assert len(editor.read_rows(table="photos", vectors=QUERIES[:1] * 30, k=50)) == 30
@@ -134,16 +139,16 @@ def test_ended_streams_free_their_memory_without_being_read(cluster, client, lar
     table, token = create_table(client, "photos", large_photos), client.create_token("read")
     request = {"scan": True, "columns": ["image"]}
     timeout_ms = 10_000 if code == "DEADLINE_EXCEEDED" else None
-    with stall_streams(cluster, token["token"], **request, timeout_ms=timeout_ms) as streams:
+    with stall_streams(cluster, token["token"], 8, **request, timeout_ms=timeout_ms) as streams:
+        assert read_request_memory(cluster, "bulk_reads") >= len(streams) * (32 << 20)
         if code == "UNAUTHENTICATED":
             client.revoke_token(token["token_id"])
-            token = client.create_token("read")
         for lease in table.list_leases() if code == "LEASE_LOST" else []:
             StockClient(cluster.urls[0], cluster.token).call_action(
                 "release_lease", lease=lease["lease"]
             )
-        min_count = len(streams) - 2
-        wait_until(lambda: count_admitted_streams(cluster, token["token"], **request) >= min_count)
+        # Each connection keeps its unsent frames.
+        wait_until(lambda: read_request_memory(cluster, "bulk_reads") <= len(streams) << 20)
         with expect_error(code):
             streams[0].read_all()
 
@@ -194,12 +199,14 @@ def test_barred_row_is_found_at_a_chunk_boundary(cluster, client, barred_id):
     )
 
 
-def test_stalled_streams_leave_another_token_an_equal_share(cluster, client, large_photos):
+@pytest.mark.parametrize("shares_token", [False, True])
+def test_stalled_streams_leave_memory_to_other_clients(cluster, client, large_photos, shares_token):
     create_table(client, "photos", large_photos)
-    request, token = {"scan": True, "columns": ["image"]}, client.create_token("read")["token"]
-    with stall_streams(cluster, cluster.token, **request) as streams:
-        assert count_admitted_streams(cluster, token, **request) > 0
-        wait_until(lambda: count_admitted_streams(cluster, token, **request) >= len(streams) / 2)
+    request = {"scan": True, "columns": ["image"]}
+    token = cluster.token if shares_token else client.create_token("read")["token"]
+    with stall_streams(cluster, cluster.token, 50, **request) as streams:
+        assert read_request_memory(cluster, "bulk_reads") >= 0.9 * TOKEN_SHARE_BYTES
+        wait_until(lambda: count_admitted_streams(cluster, token, 12, **request) == 12)
         row_count = 0
         with suppress(pa.ArrowException):
             for chunk in streams[0]:

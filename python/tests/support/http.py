@@ -1,6 +1,7 @@
 """HTTP requests to the first node of a cluster."""
 
 import http.client
+import re
 import socket
 from urllib.parse import urlsplit
 
@@ -11,6 +12,12 @@ def post_search(cluster, table, token=None, **body):
     headers = {"authorization": f"Bearer {token or cluster.token}"}
     url = f"{cluster.nodes[0]['http']}/v1/tables/{table}/search"
     return requests.post(url, json=body, headers=headers, timeout=120, stream=True)
+
+
+def read_request_memory(cluster, consumer):
+    """Return the bytes of the node's memory pool that `consumer` holds."""
+    metrics = requests.get(f"{cluster.nodes[0]['http']}/metrics", timeout=120).text
+    return int(re.search(rf'request_memory_bytes{{consumer="{consumer}"}} (\d+)', metrics)[1])
 
 
 def open_connection(cluster):

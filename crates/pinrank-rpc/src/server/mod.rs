@@ -15,10 +15,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use pinrank_core::api::MAX_REQUEST_BYTES;
+use pinrank_core::memory_pool::{Consumer, MemoryPool, PoolReservation};
 use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -44,10 +45,8 @@ const MAX_SMALL_FRAME_BYTES: usize = 1 << 20;
 /// Longer than a client waits for its call by default.
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(65);
 
-/// Bounds the larger frames of all clients, until they are decoded and their handlers count them.
-static LARGE_FRAME_BYTES: Semaphore = Semaphore::const_new(8 * MAX_REQUEST_BYTES);
-
-type FramePermit = Option<SemaphorePermit<'static>>;
+/// The memory of a large frame of a client, until it is decoded and its handler counts it.
+type FramePermit = Option<PoolReservation>;
 
 /// Serves a [`Router`] on one port.
 pub struct RpcServer {
@@ -194,9 +193,10 @@ async fn read_request(
     if is_node || header.count_bytes() <= MAX_SMALL_FRAME_BYTES {
         return Ok((header.read_frame(reader).await?, None));
     }
-    let permit = LARGE_FRAME_BYTES.acquire_many(header.count_bytes() as u32).await;
+    let permit =
+        MemoryPool::get_global().reserve_bytes(Consumer::RequestFrames, header.count_bytes()).await;
     let frame = timeout(LARGE_FRAME_TIMEOUT, header.read_frame(reader)).await??;
-    Ok((frame, Some(permit.map_err(io::Error::other)?)))
+    Ok((frame, Some(permit)))
 }
 
 fn create_unserved_error(name: &str) -> Error {

@@ -39,7 +39,7 @@ impl Coordinator {
         let mut merge_permit = None;
         if name == Merge::NAME {
             context.authenticator.authorize_header(authorization, Merge::ROLE)?;
-            merge_permit = reserve_parsed_rows(body).await?;
+            merge_permit = reserve_parsed_rows(body).await;
         }
 
         // With `in $table`, the body may have a `table_id` although its type has no such field.

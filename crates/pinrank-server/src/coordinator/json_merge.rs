@@ -14,39 +14,30 @@ use itertools::Itertools;
 use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, WriteRows};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::{check_row_size, count_json_bits};
+use pinrank_core::memory_pool::{Consumer, PoolReservation};
 use pinrank_core::{Error, Result, TableSchema, convert_value};
 use pinrank_table::TableWriter;
 use serde_json::{Map, Value};
-use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::upload_memory::reserve_if_large;
 
 /// A batch of JSON rows ends once its converted values reach this size.
 const TARGET_BATCH_BYTES: u64 = 1 << 20;
 /// A body and a batch up to these sizes never wait for memory.
 const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
 const MAX_SMALL_BATCH_BYTES: usize = 2 << 20;
-
-/// The bytes of JSON text that all merges hold as trees.
-static PARSED_BYTES: Semaphore = Semaphore::const_new(4 * MAX_JSON_TREE_BYTES);
-/// The bytes of converted batches that all merges hold. It exceeds the size limit of a row.
-static CONVERTED_BYTES: Semaphore = Semaphore::const_new(256 << 20);
+/// A tree of JSON values takes up to about this many times the size of its text.
+const TREE_BYTES_PER_TEXT_BYTE: usize = 16;
 
 type JsonRow = Map<String, Value>;
-type MemoryPermit = Option<SemaphorePermit<'static>>;
+type MemoryPermit = Option<PoolReservation>;
 
 /// Waits for the memory that the rows of a merge's `body` take once they are parsed.
-pub(super) async fn reserve_parsed_rows(body: &[u8]) -> Result<MemoryPermit> {
-    acquire_permit(&PARSED_BYTES, body.len().min(MAX_JSON_TREE_BYTES), MAX_SMALL_BODY_BYTES).await
-}
-
-async fn acquire_permit(
-    budget: &'static Semaphore,
-    byte_count: usize,
-    max_exempt_bytes: usize,
-) -> Result<MemoryPermit> {
-    if byte_count <= max_exempt_bytes {
-        return Ok(None);
-    }
-    budget.acquire_many(byte_count as u32).await.map(Some).map_err(Error::internal)
+pub(super) async fn reserve_parsed_rows(body: &[u8]) -> MemoryPermit {
+    let [byte_count, max_exempt_bytes] =
+        [body.len().min(MAX_JSON_TREE_BYTES), MAX_SMALL_BODY_BYTES]
+            .map(|text_bytes| text_bytes * TREE_BYTES_PER_TEXT_BYTE);
+    reserve_if_large(Consumer::JsonRows, byte_count, max_exempt_bytes).await
 }
 
 /// `permit` is from [`reserve_parsed_rows`]. It is freed with the rows, before the commit.
@@ -82,7 +73,7 @@ impl JsonRows {
                 return Ok(None);
             };
             let permit =
-                acquire_permit(&CONVERTED_BYTES, byte_count, MAX_SMALL_BATCH_BYTES).await?;
+                reserve_if_large(Consumer::JsonBatches, byte_count, MAX_SMALL_BATCH_BYTES).await;
             run_blocking(move || Ok(Some((input.convert_rows(start, end)?, (input, end, permit)))))
                 .await
         })

@@ -20,18 +20,18 @@ use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
-use pinrank_core::{CommitId, Result, TableSchema, TokenId};
+use pinrank_core::{CommitId, Error, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
 use pinrank_table::{LIST_ITEM_BYTES, TableWriter, WriterContext};
-use rustix::process::{Resource, getrlimit};
 
 use self::memory_budget::MemoryBudget;
 pub(crate) use self::memory_budget::Reservation;
 use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes};
 use crate::context::NodeContext;
-use crate::upload_quota::UploadQuota;
-use pinrank_core::memory_limit::get_memory_limit;
+use crate::upload_memory::RetainedMemory;
+use pinrank_core::memory_limit::get_usable_memory;
+use pinrank_core::memory_pool::{Consumer, MemoryPool};
 use pinrank_search::SearchConfig;
 use pinrank_search::run_controller;
 use pinrank_search::scatter::SearchCluster;
@@ -41,9 +41,8 @@ const DEFAULT_ID_COLUMN: &str = "id";
 const UNCOMMITTED_ROW_BYTES: u64 = 64;
 const MAX_EXEMPT_ROW_COUNT: usize = 100_000;
 
-/// The rows of all open uploads.
-static UNCOMMITTED_ROWS: LazyLock<UploadQuota> =
-    LazyLock::new(|| UploadQuota::new("rows", compute_max_row_count(), MAX_EXEMPT_ROW_COUNT));
+/// The most rows of one upload.
+static MAX_UPLOAD_ROW_COUNT: LazyLock<usize> = LazyLock::new(compute_max_row_count);
 
 /// Returns the number of uncommitted rows that take a quarter of the process's memory.
 fn compute_max_row_count() -> usize {
@@ -52,8 +51,17 @@ fn compute_max_row_count() -> usize {
 
 /// Returns how many values of `value_bytes` fit in a quarter of the process's memory.
 fn compute_quarter_capacity(value_bytes: u64) -> usize {
-    let data_limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
-    (get_memory_limit().min(data_limit) / 4 / value_bytes) as usize
+    (get_usable_memory() / 4 / value_bytes) as usize
+}
+
+fn reserve_uncommitted_rows(memory: &mut RetainedMemory, row_count: usize) -> Result<()> {
+    if row_count > *MAX_UPLOAD_ROW_COUNT {
+        return Err(Error::overloaded(format!(
+            "this upload has reached {row_count} rows, but the node's limit is {}; split the write",
+            *MAX_UPLOAD_ROW_COUNT
+        )));
+    }
+    memory.set_size(row_count * UNCOMMITTED_ROW_BYTES as usize)
 }
 
 /// Serves reads, writes and actions. It holds nothing that another coordinator cannot recompute.
@@ -95,7 +103,8 @@ impl Coordinator {
         });
         let zone = context.membership.local_node().zone.as_ref().map(ToString::to_string);
         let fetcher = BlobFetcher::new(context.rpc_client.clone(), zone);
-        let (cursors, speculations, memory) = Default::default();
+        let (cursors, speculations) = Default::default();
+        let memory = MemoryBudget::new(MemoryPool::get_global().clone());
         Arc::new(Self {
             context,
             search,
@@ -143,10 +152,12 @@ impl Coordinator {
     ) -> Result<Acknowledgment> {
         caller.check_table(command.table())?;
         self.confirm_token(caller).await?;
-        let (mut reservation, mut row_count) = (UNCOMMITTED_ROWS.create_reservation(), 0_usize);
+        let max_exempt_bytes = MAX_EXEMPT_ROW_COUNT * UNCOMMITTED_ROW_BYTES as usize;
+        let mut memory = RetainedMemory::new(Consumer::UncommittedIds, max_exempt_bytes);
+        let mut row_count = 0_usize;
         let batches = batches.and_then(|batch| {
             row_count = row_count.saturating_add(batch.num_rows());
-            ready(reservation.set_amount(row_count).map(|()| batch))
+            ready(reserve_uncommitted_rows(&mut memory, row_count).map(|()| batch))
         });
         let batches = self.guard_input(caller, batches);
         let writer = self.writer.with_token(caller.token_id);

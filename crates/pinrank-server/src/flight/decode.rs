@@ -13,25 +13,21 @@ use arrow::ipc::{DictionaryBatch, Message, MessageHeader, root_as_message};
 use arrow_flight::FlightData;
 use futures::{Stream, TryStreamExt, stream};
 use pinrank_core::ipc::validate_array_lengths;
+use pinrank_core::memory_pool::Consumer;
 use pinrank_core::{Error, Result};
 
-use super::messages::{MAX_MESSAGE_BYTES, MessageBudget};
-use crate::upload_quota::{QuotaReservation, UploadQuota};
+use super::messages::{MAX_MESSAGE_BYTES, reserve_message};
+use crate::upload_memory::RetainedMemory;
 
 const MAX_EXEMPT_DICTIONARY_BYTES: usize = 1 << 20;
-
-/// Separate from the budget of received messages, whose permit an upload holds while it waits here.
-static DECOMPRESSED_MESSAGES: MessageBudget = MessageBudget::new();
-/// A dictionary outlives its message's permit, because any later batch may reference it.
-static DICTIONARY_BYTES: UploadQuota =
-    UploadQuota::new("bytes of dictionaries", MAX_MESSAGE_BYTES, MAX_EXEMPT_DICTIONARY_BYTES);
 
 pub(super) struct BatchDecoder {
     schema: SchemaRef,
     dictionaries: HashMap<i64, ArrayRef>,
     /// The decoded size of each of `dictionaries`. `reservation` has their sum.
     dictionary_sizes: HashMap<i64, usize>,
-    reservation: QuotaReservation<'static>,
+    /// A dictionary outlives the memory of its message, because any later batch may reference it.
+    reservation: RetainedMemory,
 }
 
 impl BatchDecoder {
@@ -40,7 +36,8 @@ impl BatchDecoder {
             Some(message) if parse_header(&message)?.header_type() == MessageHeader::Schema => {
                 let schema = Arc::new(run_reader(|| Schema::try_from(&message))?);
                 let (dictionaries, dictionary_sizes) = Default::default();
-                let reservation = DICTIONARY_BYTES.create_reservation();
+                let reservation =
+                    RetainedMemory::new(Consumer::Dictionaries, MAX_EXEMPT_DICTIONARY_BYTES);
                 Ok(Self { schema, dictionaries, dictionary_sizes, reservation })
             }
             _ => Err(Error::invalid_argument("the DoPut stream does not start with a schema")),
@@ -62,7 +59,8 @@ impl BatchDecoder {
                 drop(permit);
                 while let Some(message) = messages.try_next().await? {
                     let byte_count = count_decompressed_bytes(&message)?;
-                    let permit = DECOMPRESSED_MESSAGES.acquire_permit(byte_count).await?;
+                    let permit =
+                        reserve_message(Consumer::DecompressedMessages, byte_count).await?;
                     if let Some(batch) = decoder.decode_message(message)? {
                         return Ok(Some((batch, (decoder, messages, permit))));
                     }
@@ -107,7 +105,7 @@ impl BatchDecoder {
                  is {MAX_MESSAGE_BYTES}, so send the columns without dictionary encoding"
             )));
         }
-        self.reservation.set_amount(total_bytes)
+        self.reservation.set_size(total_bytes)
     }
 }
 

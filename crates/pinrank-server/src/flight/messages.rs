@@ -4,42 +4,31 @@
 use axum::body::{Body, BodyDataStream};
 use bytes::{Buf, Bytes};
 use futures::{Stream, TryStreamExt, stream};
+use pinrank_core::memory_pool::{Consumer, PoolReservation};
 use pinrank_core::{Error, Result};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::request_body::receive_chunk;
+use crate::upload_memory::reserve_if_large;
 
-/// The size limit of a message, before and after decompression, and of all large ones together.
+/// The size limit of a message, before and after decompression.
 pub(super) const MAX_MESSAGE_BYTES: usize = i32::MAX as usize;
 const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 20;
 /// A compression flag and the message's length.
 const GRPC_PREFIX_BYTES: usize = 5;
 
-static RECEIVED_MESSAGES: MessageBudget = MessageBudget::new();
-
-/// Bounds the large messages of all uploads. An upload returns its permit before it requests the
-/// next, so uploads cannot deadlock.
-pub(super) struct MessageBudget(Semaphore);
-
-pub(super) type MessagePermit = Option<SemaphorePermit<'static>>;
-
-impl MessageBudget {
-    pub const fn new() -> Self {
-        Self(Semaphore::const_new(MAX_MESSAGE_BYTES))
+/// Waits for the memory of a message. An upload returns it before it requests that of its next message,
+/// so uploads cannot deadlock.
+pub(super) async fn reserve_message(
+    consumer: Consumer,
+    byte_count: usize,
+) -> Result<Option<PoolReservation>> {
+    if byte_count > MAX_MESSAGE_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "a DoPut message has {byte_count} uncompressed bytes; the limit is \
+             {MAX_MESSAGE_BYTES}, so send smaller batches"
+        )));
     }
-
-    pub async fn acquire_permit(&'static self, byte_count: usize) -> Result<MessagePermit> {
-        if byte_count > MAX_MESSAGE_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "a DoPut message has {byte_count} uncompressed bytes; the limit is \
-                 {MAX_MESSAGE_BYTES}, so send smaller batches"
-            )));
-        }
-        if byte_count <= MAX_SMALL_MESSAGE_BYTES {
-            return Ok(None);
-        }
-        self.0.acquire_many(byte_count as u32).await.map(Some).map_err(Error::internal)
-    }
+    Ok(reserve_if_large(consumer, byte_count, MAX_SMALL_MESSAGE_BYTES).await)
 }
 
 /// Yields the encoded messages of `body`. Each counts toward the budget until the next is requested.
@@ -55,7 +44,7 @@ struct MessageReader {
     chunks: BodyDataStream,
     /// The unread part of the last chunk.
     chunk: Bytes,
-    permit: MessagePermit,
+    permit: Option<PoolReservation>,
 }
 
 impl MessageReader {
@@ -75,7 +64,7 @@ impl MessageReader {
             ));
         }
         let byte_count = prefix.get_u32() as usize;
-        self.permit = RECEIVED_MESSAGES.acquire_permit(byte_count).await?;
+        self.permit = reserve_message(Consumer::FlightMessages, byte_count).await?;
         self.read_bytes(byte_count).await.map(Some)
     }
 

@@ -22,6 +22,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use pinrank_core::Error;
 use pinrank_core::api::{IdSyntax, MAX_REQUEST_BYTES};
+use pinrank_core::memory_pool::{Consumer, MemoryPool};
 use pinrank_rpc::{Caller, Role, ServerTls};
 use serde::Deserialize;
 use tokio::net::TcpListener;
@@ -139,7 +140,16 @@ async fn check_readiness(
     Ok(format!("{summary}\n"))
 }
 
+pinrank_core::define_metrics! {
+    POOL_BYTES: IntGaugeVec = "pinrank_request_memory_bytes",
+        "The part of --request-memory that each consumer holds", &["consumer"];
+}
+
 async fn encode_metrics() -> HttpResult<impl IntoResponse> {
+    for consumer in Consumer::ALL {
+        let byte_count = MemoryPool::get_global().get_used_bytes(consumer);
+        POOL_BYTES.with_label_values(&[consumer.as_str()]).set(byte_count as i64);
+    }
     let text = prometheus::TextEncoder::new().encode_to_string(&prometheus::gather());
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text.map_err(Error::internal)?))
 }

@@ -32,6 +32,11 @@ fn create_batch(ids: Range<i64>, create_blob: impl Fn(i64) -> Option<Vec<u8>>) -
         .unwrap()
 }
 
+/// Returns a budget of `byte_count`. A quarter of a pool is guaranteed to reads.
+fn create_budget(byte_count: usize) -> UploadBudget {
+    UploadBudget::new(pinrank_core::memory_pool::MemoryPool::new(byte_count.div_ceil(3) * 4))
+}
+
 fn create_schema() -> Arc<TableSchema> {
     let blob_columns = ["thumbnail".into(), "image".into()];
     let schema = create_batch(0..0, |_| None).schema();
@@ -132,7 +137,7 @@ fn create_narrow_batch(index: i64) -> RecordBatch {
 
 #[tokio::test(start_paused = true)]
 async fn idle_upload_writes_its_rows_when_another_waits_for_memory() {
-    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(8 << 20));
+    let ((_storage, upload), budget) = (begin_upload().await, create_budget(8 << 20));
     let (sender, receiver) = futures::channel::mpsc::unbounded();
     (0..10).for_each(|index| sender.unbounded_send(Ok(create_narrow_batch(index))).unwrap());
     let mut idle_input = InputReader::new(create_schema(), None, &budget, receiver);
@@ -157,7 +162,7 @@ async fn idle_upload_writes_its_rows_when_another_waits_for_memory() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_uploads_that_each_exceed_the_budget_keep_every_row() {
-    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(2 << 20));
+    let ((_storage, upload), budget) = (begin_upload().await, create_budget(2 << 20));
     let stage_ids = async |is_merge: bool| {
         let columns: &[usize] = if is_merge { &[1, 3] } else { &[0, 1, 2, 3] };
         let batches = (0..30).map(|index| Ok(create_narrow_batch(index).project(columns)?));
@@ -179,7 +184,7 @@ async fn concurrent_uploads_that_each_exceed_the_budget_keep_every_row() {
 
 #[tokio::test(start_paused = true)]
 async fn excess_uploads_are_refused_and_small_ones_do_not_wait() {
-    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(2 << 20));
+    let ((_storage, upload), budget) = (begin_upload().await, create_budget(2 << 20));
     let reservation = budget.reserve_bytes(2 << 20, true).await.unwrap();
     let stage_blobs = async |blob_bytes: usize| {
         let batches = stream::iter([Ok(create_batch(0..1, |_| Some(vec![1; blob_bytes])))]);

@@ -7,15 +7,14 @@ use std::ops::Range;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::DataType;
-use parking_lot::{Condvar, Mutex};
+use futures::executor::block_on;
 use pinrank_core::decoded_size::locate_values;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use pinrank_core::memory_pool::{Consumer, MemoryPool, PoolReservation};
+use tokio::task::unconstrained;
 
 /// What Parquet's reader or writer takes for each list item of a batch.
 pub const LIST_ITEM_BYTES: usize = 16;
 
-/// The size of each budget. A larger conversion runs alone.
-const BUDGET_BYTES: usize = 1 << 30;
 /// A conversion up to this size never waits.
 const MAX_UNRESERVED_BYTES: usize = 16 << 20;
 
@@ -52,41 +51,30 @@ fn count_values(array: &dyn Array, rows: Range<usize>, is_in_list: bool) -> usiz
     value_count + count_values(items, range, true)
 }
 
-fn count_reserved_bytes(byte_count: usize) -> Option<usize> {
-    (byte_count > MAX_UNRESERVED_BYTES).then_some(byte_count.min(BUDGET_BYTES))
+/// Waits until the encoder of a segment may take `byte_count` bytes. Encoders are a consumer of their
+/// own: a cancelled write must stop waiting, and a blocked thread must never wait for a task.
+pub(super) async fn reserve_encoder_memory(byte_count: usize) -> Option<PoolReservation> {
+    if byte_count <= MAX_UNRESERVED_BYTES {
+        return None;
+    }
+    Some(MemoryPool::get_global().reserve_bytes(Consumer::Encoders, byte_count).await)
 }
-
-/// Waits until the encoder of a segment may take `byte_count` bytes. Encoders have their own budget:
-/// a cancelled write must stop waiting, and a blocked thread must never wait for a task.
-pub(super) async fn reserve_encoder_memory(byte_count: usize) -> Option<SemaphorePermit<'static>> {
-    static FREE_BYTES: Semaphore = Semaphore::const_new(BUDGET_BYTES);
-    FREE_BYTES.acquire_many(count_reserved_bytes(byte_count)? as u32).await.ok()
-}
-
-/// Held by the next thread to get memory, so that small conversions do not starve a large one.
-static QUEUE_LOCK: Mutex<()> = Mutex::new(());
-static FREE_BYTES: Mutex<usize> = Mutex::new(BUDGET_BYTES);
-static RELEASE_SIGNAL: Condvar = Condvar::new();
 
 /// The memory of a conversion other than the encoding of a segment. It is returned on drop.
-pub struct ConversionMemory(usize);
+pub struct ConversionMemory {
+    _reservation: PoolReservation,
+}
 
 impl ConversionMemory {
     /// Blocks until a conversion may take `byte_count` bytes. While the caller holds the result, it must
     /// neither await nor reserve more.
     pub fn reserve_bytes(byte_count: usize) -> Option<Self> {
-        let byte_count = count_reserved_bytes(byte_count)?;
-        let (_guard, mut free_bytes) = (QUEUE_LOCK.lock(), FREE_BYTES.lock());
-        RELEASE_SIGNAL.wait_while(&mut free_bytes, |free_bytes| *free_bytes < byte_count);
-        *free_bytes -= byte_count;
-        Some(Self(byte_count))
-    }
-}
-
-impl Drop for ConversionMemory {
-    fn drop(&mut self) {
-        *FREE_BYTES.lock() += self.0;
-        RELEASE_SIGNAL.notify_one();
+        (byte_count > MAX_UNRESERVED_BYTES).then(|| {
+            let reservation =
+                MemoryPool::get_global().reserve_bytes(Consumer::Conversions, byte_count);
+            // A task that has used up its budget would otherwise wait for its own thread.
+            Self { _reservation: block_on(unconstrained(reservation)) }
+        })
     }
 }
 

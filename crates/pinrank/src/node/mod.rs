@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use pinrank_catalog::{CatalogConfig, Roles, Zone};
+use pinrank_core::memory_pool::MemoryPool;
 use pinrank_rpc::Secret;
 use pinrank_rpc::trace::set_slow_request_threshold;
 use pinrank_server::{Node, NodeConfig};
@@ -87,6 +88,8 @@ impl NodeCommand {
         let mut stop_signal = pin!(listen_for_stop_signal()?);
         let grace_period =
             if self.exit_stops_etcd { RECOVERY_GRACE_PERIOD } else { Duration::ZERO };
+        let has_search_role = self.roles.contains(&NodeRole::Search);
+        MemoryPool::get_global().set_capacity(self.options.get_request_memory(has_search_role));
         let config = self.into_config()?;
         memory::configure_memory(&config);
         let node = tokio::select! {

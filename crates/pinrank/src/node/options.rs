@@ -9,12 +9,25 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use pinrank_catalog::{CatalogConfig, CatalogTls, Credential, Roles};
 use pinrank_core::api::Retention;
+use pinrank_core::memory_pool::MemoryPool;
 use pinrank_rpc::trace::DEFAULT_SLOW_REQUEST_MS;
 use pinrank_server::RoutingConfig;
 use pinrank_server::{SearchConfig, TlsPaths};
 use pinrank_storage::{CacheKey, StorageConfig, StoreLocation};
 
 use super::read_credential;
+
+/// With less, a stream with its buffers does not fit.
+const MIN_REQUEST_BYTES: usize = 256 << 20;
+/// A read of the largest rows needs this much. The nodes of one machine rarely all do at once.
+const MIN_SHARED_REQUEST_BYTES: usize = 2 << 30;
+
+fn parse_request_memory(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    (size.as_u64() >= MIN_REQUEST_BYTES as u64)
+        .then_some(size)
+        .ok_or("the minimum is 256MiB".into())
+}
 
 #[derive(Args)]
 #[command(next_help_heading = "Node options")]
@@ -70,6 +83,10 @@ pub struct NodeOptions {
     /// The memory for loaded segments, such as 3GiB [default: 60%; `cluster up` divides it]
     #[arg(long, value_name = "SIZE")]
     search_memory: Option<ByteSize>,
+    /// The memory for reads, uploads and their messages, at least 256MiB [default: 50%, or 25% with the
+    /// search role; `cluster up` divides it]
+    #[arg(long, value_name = "SIZE", value_parser = parse_request_memory)]
+    request_memory: Option<ByteSize>,
     /// Use the other search groups only on a fault, for groups that share cores [default: on in
     /// `cluster up` without --search-threads]
     #[arg(long)]
@@ -197,13 +214,24 @@ impl NodeOptions {
     pub fn format_resource_shares(&self, node_count: NonZeroUsize) -> impl Iterator<Item = String> {
         let SearchConfig { thread_count, memory_budget_bytes, .. } =
             SearchConfig::for_shared_machine(node_count);
+        let total_bytes = MemoryPool::compute_default_capacity(true);
+        let request_bytes = (total_bytes / node_count)
+            .max(total_bytes.min(MIN_SHARED_REQUEST_BYTES))
+            .max(MIN_REQUEST_BYTES);
         let arguments = [
             self.search_threads.is_none().then(|| format!("--search-threads={thread_count}")),
             (self.search_threads.is_none() && !self.prefer_first_search_group)
                 .then(|| "--prefer-first-search-group".to_owned()),
             self.search_memory.is_none().then(|| format!("--search-memory={memory_budget_bytes}")),
+            self.request_memory.is_none().then(|| format!("--request-memory={request_bytes}")),
         ];
         arguments.into_iter().flatten()
+    }
+
+    /// Returns the capacity of the node's [`MemoryPool`].
+    pub(super) fn get_request_memory(&self, has_search_role: bool) -> usize {
+        let compute_default = || MemoryPool::compute_default_capacity(has_search_role);
+        self.request_memory.map_or_else(compute_default, |size| size.as_u64() as usize)
     }
 
     pub(super) fn create_search_config(&self) -> SearchConfig {

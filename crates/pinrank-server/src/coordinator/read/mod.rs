@@ -284,10 +284,6 @@ impl Coordinator {
             }
         }
 
-        if !policy.is_page {
-            // Unlike a page, a stream keeps its reservations until its consumer has finished.
-            self.reserve_memory(caller.token_id, 0)?.mark_bulk()?;
-        }
         let (lease, guard) = match caller_lease {
             Some(lease) => (lease, LeaseGuard::new(&self.context.tables, None)),
             None => self.grant_read_lease(caller, &pin, policy.ttl).await?,
@@ -295,6 +291,10 @@ impl Coordinator {
         drop(pin);
         opening.as_mut().await;
         let (mut cursor, rows) = opening.take_output().expect("the future has completed")?;
+        if !policy.is_page {
+            // Unlike a page, a stream keeps its reservations until its consumer has finished.
+            cursor.reservation.mark_bulk()?;
+        }
         let block = create_plan_block(&self.context, rows, cursor.blob_columns(), lease).await?;
         cursor.first_block_reservation = None;
         let is_server_held = is_server_held || caller_lease.is_none();
