@@ -60,6 +60,28 @@ The final version, with 1, 6 and 22 coordinators:
 The 115 ms is a miss: each coordinator starts the first search of a flood at once, and 22 of them are 80 ms of work. An overload first fills the 400 ms and the
 queue, about 1.2 s in all. That no longer grows with the coordinators, and two thirds of it wait outside the nodes.
 
+## On running clusters
+
+Two single-thread search nodes with 2M random rows, on a busy guest. Editors sent 200 searches a second for 14 s, and another token 6,000 for 9 s of them, both open loop.
+One run of each build. The newer one also has a faster scan.
+
+| | Editors refused | Their p50; p99, ms | The flood's answers a second |
+| --- | --- | --- | --- |
+| Before | 738 of 2,824 | 124; refused | 1,058 |
+| After | 0 of 2,815 | 42; 73 | 679 |
+
+One run on separate machines had 32 search nodes of 8 cores, 11% steal and a capacity of 5,554 searches a second.
+
+| Event | Result |
+| --- | --- |
+| A paused search node | No refusal, where there had been 353 |
+| 3.2 times the capacity | **86% of it was answered, against a target of 90%**. Refusals' p99 was 91 ms, takedowns' **276 ms**, and the editors' afterwards **132 ms**, which was no worse than before the event |
+| The windows after that and after the search for the capacity | 16 and 8 refusals |
+| Just above the capacity | The p50 was 884 ms, of which the ranking took 461: a slight excess fills both the allowed delay and the queue |
+
+The capacity was measured at rankings of 461 ms, and the overload ran at 128 ms, where fewer queries share a scan. So a lone token's least delay rose from 100 to 150 ms. Interpolating
+between those two points gives 92%. **That has not run on separate machines**, and the model's figures above are from before it.
+
 ## The client
 
 The throttle is removed. It cut the messages of refused searches, but was a second controller, and shared its refusals among all threads of a client.
@@ -74,6 +96,6 @@ The balancer stays, as the choice among coordinators: it neither limits nor refu
 
 ## Limits
 
-- A coordinator sees only its own tokens. A flood that has coordinators to itself is held to 100 ms, not 30.
+- A coordinator sees only its own tokens. A flood that has coordinators to itself is held to 150 ms, not 30.
 - Work is estimated from the vectors, the rows and K. An expensive filter shows only through its token's latency.
 - A closed loop that grows slowly is no surge, and raises everybody's latency to 400 ms before it waits.

@@ -107,6 +107,9 @@ single-thread nodes. Each figure is one run of 5 s, in µs for a search.
 | 4.8M random rows of 128 dimensions | 23 to 34 ms, equal for both | 1,480; 2,049 | 1,034; 1,313 |
 | 1.6M rows of 16 dimensions | 4 ms, so no pin is shared | 1,310 | 1,195 |
 
+On separate machines, a coordinator then used 0.87 cores for 264 searches a second with batches, against 1.07 for 300. That run also had 11.6 parts a search instead of 26, and tiny blobs, so it does not isolate these changes.
+The median gap between a ranking and its slowest part fell from 38 to 17 ms.
+
 **Wrong guesses.**
 
 - That fewer hand-offs would remove most context switches. They fell only from 15 to 13: each of the 8 replies still wakes the poller, and so does the timer that checks for late parts.
