@@ -70,6 +70,18 @@ One run of each build. The newer one also has a faster scan.
 | Before | 738 of 2,824 | 124; refused | 1,058 |
 | After | 0 of 2,815 | 42; 73 | 679 |
 
+The script that had found the 29% floods two such nodes from Python threads, which pause for 0.2 s after a refusal. In one run, no search of the editors failed. Their p99 was 59 ms without a flood, and:
+
+| Flood | Editors' p99, ms |
+| --- | --- |
+| 300 threads with 16 vectors | **177**; it had been 801 |
+| 500 threads with one vector, none of them refused | **359**; it had been 409 |
+| 100 threads with `ILIKE` filters | 87 |
+| 30 batches, which admission does not see | **125** |
+
+The second is probably a closed loop that grows too slowly to be a surge, which the model reproduces with 399 ms. Counting a wait of 300 ms as a surge gave 57 ms there. But then the
+editors themselves became a flood in one of the model's stalls, and did not recover, so that was rejected. Telling the two apart needs evidence from the nodes that the latency comes from their queues.
+
 One run on separate machines had 32 search nodes of 8 cores, 11% steal and a capacity of 5,554 searches a second.
 
 | Event | Result |
