@@ -537,17 +537,18 @@ def test_export_keeps_the_recorded_versions(archive):
 
 
 def test_erasure_drops_cached_copies_and_keeps_the_objects(archive):
-    uris, images = zip(*[archive.put_object("archive", f"key{key}") for key in "012"], strict=True)
-    table = archive.create_table(uris, thumbnail=pa.array([b"a", b"b", b"c"]))
+    uris, images = zip(*[archive.put_object("archive", f"key{key}") for key in "0123"], strict=True)
+    table = archive.create_table(uris, thumbnail=pa.array([b"a", b"b", b"c", b"d"]))
     directories = [archive.cluster.data_directory, archive.s3.directory / "data/store"]
-    assert read_images(table) == list(images)
+    # This precedes all reads, whose hedges can download objects after the read has returned.
+    table.erase([3], wait=True)
+    assert archive.count_requests("GET") == 0
+    assert read_images(table) == list(images[:3])
     assert find_files(directories, images[1])
     assert find_files(directories, uris[1].encode())
-    download_count = archive.count_requests("GET")
 
     table.erase([1], wait=True)
     assert find_files(directories, images[1]) == find_files(directories, uris[1].encode()) == []
-    assert archive.count_requests("GET") == download_count
     assert archive.s3.call("GET", uris[1].removeprefix("s3:/")) == images[1]
     rows = table.scan(columns=["image", "thumbnail"]).to_arrow().sort_by("id").to_pydict()
     assert rows == {"id": [0, 2], "image": [images[0], images[2]], "thumbnail": [b"a", b"c"]}

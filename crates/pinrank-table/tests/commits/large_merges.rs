@@ -152,3 +152,28 @@ async fn sparse_patches_leave_other_rows_unchanged_through_compactions() {
         cluster.tables.patch_files().read_file(patches[0].values.get_file().unwrap()).await;
     assert_eq!((patches.len(), values.unwrap().num_rows()), (1, 1502));
 }
+
+#[tokio::test(start_paused = true)]
+async fn erasure_reaches_the_values_in_sparse_files_and_in_chunks() {
+    const OFFSET: i64 = 0x1234_5678_9abc_0000;
+    let cluster = Cluster::start().await;
+    let (node, mut rows) = create_table(&cluster).await;
+    // The moved row keeps a chunk's file, which also has IDs of other segments and absent ones.
+    let merge = node.pause_in_rebase(merge_feed(&node, OFFSET)).await;
+    let upserted = create_rows([2], -2);
+    rows.extend(&upserted);
+    node.commit(Write::Upsert(upserted)).await;
+    merge.await;
+    apply_feed(&mut rows, OFFSET);
+    let (coordinator, _router) = cluster.add_coordinator(0).await;
+    // Later erasures skip the files that the first has found confined to their segments.
+    for ids in [&[4002][..], &[4], &[10, 12, 14, 16, 18, 20], &[2]] {
+        coordinator.erase_rows(ids).await;
+        rows.retain(|id, _| !ids.contains(id));
+        assert_eq!(cluster.read_head_rows().await, rows);
+        for id in ids {
+            assert!(!cluster.stores_bytes(&(id + OFFSET).to_le_bytes()).await, "ID {id}");
+        }
+    }
+    assert!(cluster.stores_bytes(&(2002 + OFFSET).to_le_bytes()).await);
+}
