@@ -1,6 +1,6 @@
 # Full scale
 
-Current figures are in docs/benchmarks.md. Every figure here is one run, of 16 to 560 s.
+Current figures are in docs/benchmarks.md, and later runs in [time-breakdown.md](time-breakdown.md). Every figure here is one run, of 16 to 560 s.
 
 ## The rehearsal
 
@@ -160,8 +160,54 @@ a congested link; that is the next thing to try.
 
 ## The third full run
 
-One build, 9a1e125, on 500 machines. docs/benchmarks.md has its table, and that of the rehearsal on 160 machines (16a24cc). An earlier rehearsal on 56 machines, with
+One build, 9a1e125, on 500 machines. The tables below also have the rehearsal on 160 machines (16a24cc). An earlier rehearsal on 56 machines, with
 1.5M rows and 4 jobs, had an editors' p99 of 42 ms, 105% of raw TCP and no failed request in any fault.
+
+Each column is one run. All traffic starts together, straight after the load, and a tenth of the nodes are slowed throughout.
+Every blob has two stored copies.
+
+```sh
+pinrank-bench machine ... --seed 52 --rows 50000000 --load-on-workers --duration 260 --oracle-samples 1 --tcp-duration 10 \
+    --events pause:search,pause:fetch,pause:coordinator,slow:search,...,kill:etcd,capacity,overload \
+    -- --replicas 2 --retain-versions 6 --retain-seconds 0 --search-memory 2000MiB
+# The smaller run: --seed 41 --rows 2000000 --batch-jobs 12 --editor-rate 1320 --duration 60 --one-machine-duration 20
+```
+
+| Setup | 500 machines | 160 machines |
+| --- | --- | --- |
+| Rows; jobs; searches a second | 50 million; 60; 2,640 | 2 million; 12; 1,320 |
+| Search nodes, in four groups | 96 x 8 cores, **only AVX2**: 72 Zen 3 and 24 Zen 4 | 8 x 4 Zen 4 cores with AVX-512 VNNI |
+| Fetch workers | 253 x 1 core, and 90 on consumers' machines | 116 x 1 core |
+| Consumers; coordinators; etcd members | 120 x 4 cores; 22 x 4; 3 x 5 | 24 x 3 cores; 5 x 4; 3 x 2 |
+| Seconds to start and load; without faults; with events | 395; 260; 300 | 56; 60; 300 |
+
+Times are milliseconds, and bold figures miss their limit. The batches' figures cover the whole run, faults included.
+
+| Result | 500 machines | 160 machines |
+| --- | --- | --- |
+| Batches an hour; GB/s; share of raw TCP | 3,971; 36.6; 96% | 876; 8.1; 100% |
+| Batches completed; failed; p95 | 591; 0; 66 s | 81; 0; 64 s |
+| First row p95 | **2,319** | 511 |
+| Share of raw TCP with one machine for each job, over 20 s | not measured | 104% |
+| Server core-seconds a batch, editors' share included; those of the workers | 505; 44 | 121; 36 |
+| Distinct rows in a stream; in all batches | 92%; 11% | 84%; 5% |
+| Editors in the first 10 s | **2.5% refused** | p99 64 |
+| Their p50; p99 in the other windows without faults | 49-84; **114-199** | 19-24; 45-60 |
+| Takedown p99; maximum, without faults | 140; 235 | 46; 73 |
+| Ingest commit p50; maximum | 4,892; 13,498 | 1,589; 2,390 |
+| 12 faults of nodes: failed requests; lowest batch rate, against that without faults | 0; 103% | 0; 94% |
+| Editors' p99; takedowns' p99 in those faults | 98-114; 79-156 | 45-80; 39-108 |
+| etcd leader killed: failed requests; outage | 0; 460 | 0; 900 |
+| Capacity a second; share of it answered at over 3 times that rate | 6,178; **89%** | 8,388; 100% |
+| Refusal p99; takedown p99; editors' p99 from 2 s afterwards | 6; 182; 90 | 33; 56; 47 |
+| Search cores, counting 0.4 for one without AVX-512 VNNI | **307** | 32 |
+| Largest node; largest stream's buffers, MiB | 2,541; 255 | 2,518; 254 |
+| Rows checked; blobs compared in full; queries by brute force | 396 million; 309 million; 125 | 78 million; 44 million; 28 |
+| Wrong answers | 0 | 0 |
+
+In the larger run, hosts took up to 62% of a search machine's CPU, and more before the faults than during them, which flatters
+the rows that compare the two. Compaction had kept up with the load, so little of it ran beside the searches. Uniformly random vectors
+have not run at this scale.
 
 ### Fitting it
 

@@ -68,10 +68,37 @@ timeout would have delayed the failover of every upload. The gain has not been m
 
 ## The question before the check with tiny blobs
 
-Since that run, a search has one part for each node and chooses replicas by the latency that it observes, messages are not paced, searches are
+Since that run, a search has one part for each node and chooses replicas by the latency that it observes, searches are
 admitted in one queue for each token, and refits no longer hold up compaction. The gains come from a simulation and from one machine, which has
 neither steal nor a tunnel.
 
 **On the same 32 search nodes and 10 coordinators, how much of the ranking's 105 ms is gone, and what do the slowest 1% wait for now?**
 
 The search tier has the same work with 16-byte blobs and paced jobs, so 20 workers and 6 consumers replace 470 machines.
+
+## The check with tiny blobs
+
+One run on 75 Zen 4 machines, for 49 core-hours, of the commit "Wake fewer tasks for a small search". docs/benchmarks.md has its command and figures. The search machines' mean steal was 11% again.
+It is another set of machines, so the comparison is not controlled, and it has no blob traffic on the coordinators' links. Means are from 20 to 60 s.
+
+| | Full run | This run |
+| --- | --- | --- |
+| Editors' p50; p99 of those windows, ms | 85-132; 201-293 | 61-78; 153-182 |
+| The same in the first 10 s | 395; 892 | 110; 436 |
+| Ranking, ms | 105 | 67 |
+| A part on a healthy node, ms; queries in a scan | 31; 25 | 19-36; 11-22 |
+| Outside the slowest node's own timer, p50 of the logged searches, ms | 38 | 17 |
+| Parts; hedges for each search | 26; 0.35 | 11.4; 0.24 |
+| Pin, ms | 17 | 17 |
+| Search machines: computing; sending; stolen; idle, % | 74; 7; 11; 8 | 73; 6; 11; 10 |
+| Segments after 10 and 60 s | 676; 609 | 618; 578 |
+
+The target is still missed by 1.5 to 2 times, on twice its cores. What stands in the way, largest first:
+
+1. **A healthy node's part takes about 30 ms,** five times its limit, and the machines are busy. Capacity was only 2.1 times the load. On one such node a cycle over all segments took about 16 ms,
+   so a part lasted nearly two.
+2. **Slow machines still decide the tail.** Seven nodes that lost over 20% did 11% of the work, and gave 59% of the last replies.
+3. **Compaction still hardly runs under load:** a job took 41 s, and background threads had 5% of a machine. Segments of 250,000 rows would need 0.85 times the scan time of these.
+   The search nodes were 80% idle during the load, which is the time to do it. Shards moved 17 to 33 times in each window.
+4. **Stalls of a coordinator.** The slowest searches of one coordinator had pins of 40 to 110 ms beside their rankings, and fired five to seven hedges at once.
+5. **The first two seconds** had a p99 of 669 and 537 ms, and the third 273.
