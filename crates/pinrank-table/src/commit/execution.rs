@@ -187,6 +187,10 @@ impl TableWriter {
                 Outcome::Stale => {
                     metrics::count_retry("stale");
                     stale_count += 1;
+                    // A stale write sends no transaction that would show the end of its upload.
+                    if let Some(acknowledgment) = self.check_uploads(&change).await? {
+                        return Ok(acknowledgment);
+                    }
                     if stale_count >= MAX_STALE_COUNT && change.has_unusable_copies() {
                         return Err(Error::unavailable(format!(
                             "concurrent writes moved the rows in {stale_count} attempts; repeat the write"
