@@ -52,6 +52,10 @@ impl Tables {
             let step = self.take_merge_step(keys, &view, (key, revision), output);
             outcome = Box::pin(step).await.and(outcome);
         }
+        // Another node may have completed a merge, and deleted the files that a step was reading.
+        if outcome.is_err() && view.has_replaced_run(&self.read_history_view(table_id).await?) {
+            return Ok(true);
+        }
         outcome
     }
 

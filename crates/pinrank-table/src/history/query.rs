@@ -58,7 +58,7 @@ impl Tables {
             }
             // A merge may have deleted a run that the query was reading.
             view = self.read_history_view(head.table_id).await?;
-            if history.view.runs.keys().all(|key| view.runs.contains_key(key)) {
+            if !history.view.has_replaced_run(&view) {
                 return outcome;
             }
         }

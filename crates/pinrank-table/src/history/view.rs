@@ -25,6 +25,11 @@ pub(super) struct HistoryView {
 }
 
 impl HistoryView {
+    /// Returns whether the `later` view lacks one of these runs, whose files may then be deleted.
+    pub fn has_replaced_run(&self, later: &Self) -> bool {
+        self.runs.keys().any(|key| !later.runs.contains_key(key))
+    }
+
     /// Reads at least the first `limit` entries in `ranges`, or all if there are fewer. It may omit
     /// those of versions before `first_version`.
     pub async fn read_entries(
