@@ -1,0 +1,74 @@
+# A store that can rebuild its catalog
+
+## Problem
+
+The log was only in etcd. A stress test lost all hosts of a cluster with an intact bucket, and restored an etcd snapshot. After one later erasure the table was
+unreadable, because the snapshot named collected files. Without the erasure it served 199 taken-down rows again, and lacked 4,900.
+
+The goal: every table returns as it was at most 10 s earlier, no takedown gains a round trip, and no cost grows with a table.
+
+## What to copy
+
+These were reasoned about, not measured.
+
+| Option | Verdict |
+| --- | --- |
+| Write each log entry to the store before its acknowledgment | Loses nothing, but adds a PUT to each takedown, and stops takedowns while the bucket is down |
+| Copy log entries, checkpoints, bars, tags, tokens and erasures, each in its own format | The plan that the task suggested. It needs code for each kind, an order between them, and a list of the files that each version needs. Three of those formats were being changed at the time, and a forgotten kind would be lost silently |
+| etcd snapshots every 10 s | Costs the whole database each time, and the embedded catalog has none |
+| **Copy changed keys without decoding them** | Chosen. Each object is one revision, so it is consistent across tables and tokens. A new kind of key is archived unless a prefix excludes it |
+
+Garbage collection then needs one rule, at the one function that deletes from a store: the archive must have the revision of the tombstones first. Orphans and
+abandoned uploads pass there too. No change to the collector was needed.
+
+## Who writes it
+
+A leader with a standing watch was the first idea. A node that is about to delete files would then wait for it, and a leader without access to the store would stop all deletions. So
+the state is one catalog key, and any node can take a step: watch from the archived revision up to the present one, write an object, and compare-and-swap. Every revision changes some key, so a watch
+of all keys needs no marker to know that it has caught up. A compacted revision gives a snapshot instead.
+
+Two writers can overlap. An object says what some keys were at one revision, which is true whoever wrote it, so a recovery applies every object whose start it has reached.
+
+**Wrong first design:** each snapshot took the next number after those in the store, and a recovery took the highest. A writer that lost the compare-and-swap and then died would have left the highest number on a
+chain that nobody extends. The catalog now names an epoch before any object has it.
+
+An object is written every 2 s even if only the cluster clock has changed. Skipping those needed a second revision in the state and a special case for the clock, and then
+neither `complete_until` nor "is the old cluster still running" could be read from the store. The price is 43,200 small PUTs a day.
+
+## Recovery is an accepted rollback
+
+`pinrank recover` could have written the new catalog itself. But `pinrank host` starts etcd and the node together, so the nodes would first give the empty catalog a new cluster ID, and the command
+would need etcd's credentials. Instead it only reads and prints an ID, and a coordinator that finds an empty catalog fills it if `--accept-rollback` has that ID. The ID is also the new history's, so the [existing
+rules](catalog-history.md) apply unchanged: a surviving directory joins only with the option, the lost writes' files are deleted as orphans, and erasures wait for the lost disks.
+
+The ID is a hash of the archive's listing, so a running cluster invalidates it within 2 s.
+
+The new catalog starts at revision 1, and file names embed revisions. etcd cannot be told to skip ahead through its API. The orphan search already handled files from later revisions, for restored snapshots.
+The one revision inside a value, that of an erasure's last stage, is now limited to its record's own. Keys are written in the order of their old revisions, because a token record older than a retired secret is void.
+
+## Erasure and full stores
+
+Inline values are encrypted with a key file that an erasure deletes, so old objects hold nothing readable, except log entries of format 2. An erasure still replaces the archive by a snapshot, as it
+discards etcd's history. That costs the catalog's durable keys once for each batch of erasures, and keeps the rule simple.
+
+A full store cannot take an object, and only deletions free it. Deleting the archive first would make it honest, but a recovery from a stale archive is better than none, and `recover` counts the missing files. So deletions proceed.
+
+## Results
+
+The stress test's script, with its restore replaced by the runbook: 10 hosts in network namespaces on one busy machine, MinIO, 100,000 rows with 4 KiB blobs, under searches, upserts and
+2 takedowns a second, in a build with `opt-level = 1`. All hosts were killed and their disks deleted.
+
+| Case | `complete_until` before the kill | Nodes ready after | Outcome |
+| --- | --- | --- | --- |
+| One erasure, which made the table unreadable before | 0.5 s | 1.9 s | No row lost or revived |
+| A retention of 30 s, which lost 4,900 rows and revived 199 before | 1.2 s | 3.0 s | No row lost, **2 revived** |
+| The same again | 0.6 s | 3.9 s | No row lost, **1 revived**: that of version 361, after the reported 360 |
+
+The script kills the hosts right after its last write and allows no loss, so it fails whenever a takedown falls into the last 2 s. That is within the goal, and only a store write before each acknowledgment would
+prevent it. The lag during the loss of the archiving coordinator follows from the election's 4.5 s and was not measured.
+
+## Limits
+
+- A watch that catches up reads one etcd member. Damage there could hide a change until the next snapshot, which follows within about 17 minutes unless the catalog is larger than 2 MiB.
+- No delta is written during a snapshot, so a catalog of hundreds of megabytes would exceed the 10 s meanwhile. This was not measured.
+- `status` does not show the archive's lag; only the log does.
