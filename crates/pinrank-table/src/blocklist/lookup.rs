@@ -1,8 +1,9 @@
 //! Finds the bars of given IDs. It reads a block only if that file's filter accepts one of them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{FileRef, Result};
 
@@ -29,7 +30,7 @@ pub struct BlocklistReader {
     pub(super) legacy_file: Arc<LegacyFile>,
     /// Oldest first.
     pub(super) changes: Arc<[Arc<BlocklistChange>]>,
-    pub(super) delta: Arc<tokio::sync::OnceCell<Arc<Delta>>>,
+    pub(super) delta: Arc<DeltaCell>,
     _pin: Option<Pin>,
 }
 
@@ -41,6 +42,29 @@ pub(super) struct Delta {
     pub id_count: u64,
 }
 
+type DeltaCell = tokio::sync::OnceCell<Arc<Delta>>;
+
+/// Lets the concurrent readers of one version share a delta, which is large after a bulk takedown.
+/// It is freed with the last of them, so cached versions hold none.
+#[derive(Debug, Default)]
+pub(super) struct SharedDelta(Mutex<Weak<DeltaCell>>);
+
+impl SharedDelta {
+    fn get_cell(&self) -> Arc<DeltaCell> {
+        let mut shared = self.0.lock();
+        let cell = shared.upgrade().unwrap_or_default();
+        *shared = Arc::downgrade(&cell);
+        cell
+    }
+}
+
+impl Clone for SharedDelta {
+    /// A blocklist is cloned to be changed, so the clone shares nothing.
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
 impl Tables {
     /// Returns a reader of `blocklist`. Only a file of format version 1 is read now.
     pub async fn open_blocklist(&self, blocklist: &Blocklist) -> Result<BlocklistReader> {
@@ -50,8 +74,8 @@ impl Tables {
             None => Arc::default(),
         };
         let levels = blocklist.stored.get_levels().cloned().unwrap_or_default();
-        let changes = blocklist.changes[..].into();
-        Ok(BlocklistReader { levels, legacy_file, changes, ..BlocklistReader::new(store) })
+        let (changes, delta) = (blocklist.changes[..].into(), blocklist.delta.get_cell());
+        Ok(BlocklistReader { levels, legacy_file, changes, delta, ..BlocklistReader::new(store) })
     }
 }
 

@@ -29,6 +29,7 @@ pub(crate) use self::input_check::InputCheck;
 pub use self::levels::LevelEdit;
 use self::levels::{Levels, StoredBlocklist, named_fields};
 pub use self::lookup::BlocklistReader;
+use self::lookup::SharedDelta;
 pub(crate) use self::merge::LevelLimits;
 pub use self::record::BlocklistRecord;
 use self::record::RecordOrder;
@@ -107,6 +108,8 @@ pub struct Blocklist {
     pub last_version: u64,
     #[serde(skip)]
     pub(crate) erasure_marks: ErasureMarks,
+    #[serde(skip)]
+    delta: SharedDelta,
 }
 
 impl Blocklist {

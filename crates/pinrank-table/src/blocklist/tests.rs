@@ -164,6 +164,22 @@ async fn costs_follow_what_is_touched_at_two_sizes() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn concurrent_readers_of_a_version_share_its_delta() -> Result<()> {
+    let mut fixture = Fixture::new(LevelLimits::DEFAULT).await?;
+    fixture.change_ids([1].into(), Some(BlocklistEntry { version: 1, reason: String::new() }))?;
+    let (first, second) = (fixture.open_cold_reader().await?, fixture.open_cold_reader().await?);
+    assert!(Arc::ptr_eq(first.get_delta().await?, second.get_delta().await?));
+
+    let lifting = BlocklistEdit::Append(BlocklistChange { ids: vec![1], entry: None }.into());
+    let next = fixture.blocklist.apply_edit(&lifting).unwrap();
+    assert_eq!(fixture.tables.open_blocklist(&next).await?.count_ids().await?, 0);
+    let delta = Arc::downgrade(first.get_delta().await?);
+    drop((first, second));
+    assert!(delta.upgrade().is_none());
+    Ok(())
+}
+
 #[test]
 fn stored_blocklist_of_an_earlier_release_has_the_same_encoding() {
     let id = pinrank_core::FileId([7; 16]);
