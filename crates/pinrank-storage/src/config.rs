@@ -1,6 +1,7 @@
 //! Storage settings of one node.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -101,6 +102,8 @@ pub struct StorageConfig {
     /// empty caches, and cached blobs are sent without `sendfile`. Turn it on where disks do not
     /// outlive their processes. See journal/ephemeral-disks.md.
     pub cache_key: Option<CacheKey>,
+    /// The node's `--listen`, which no other running process of its network namespace can have.
+    pub listen_address: Option<SocketAddr>,
     /// Closed while the node has not been able to verify its bucket.
     pub store_gate: StoreGate,
 }
@@ -129,6 +132,7 @@ impl StorageConfig {
             s3_variables,
             allow_instance_credentials: false,
             cache_key: None,
+            listen_address: None,
             store_gate: StoreGate::default(),
         }
     }

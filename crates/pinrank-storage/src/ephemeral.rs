@@ -32,24 +32,26 @@ const INTERVALS_BEFORE_REMOVAL: u32 = 600;
 struct EphemeralNode {
     node_id: NodeId,
     address: String,
-    /// Identifies the running kernel and the process's network namespace in it.
-    network_id: Option<String>,
+    /// Identifies the running kernel, the process's network namespace in it, and its `--listen`.
+    socket_id: Option<String>,
     /// Set by the process as its last action.
     has_stopped: bool,
 }
 
 impl EphemeralNode {
     /// Two processes cannot listen on one address in one network namespace. In different ones they
-    /// can: the address of a paused container or machine may be given to another.
+    /// can: the address of a paused container or machine may be given to another. The advertised
+    /// address has the port that the system chose for a `--listen` with port 0.
     fn has_same_socket(&self, other: &Self) -> bool {
-        self.network_id.is_some()
-            && (&self.network_id, &self.address) == (&other.network_id, &other.address)
+        self.socket_id.is_some()
+            && (&self.socket_id, &self.address) == (&other.socket_id, &other.address)
     }
 }
 
-fn read_network_id() -> Option<String> {
+fn read_socket_id(config: &StorageConfig) -> Option<String> {
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{} {}", boot_id.trim(), std::fs::read_link("/proc/self/ns/net").ok()?.display()))
+    let namespace = std::fs::read_link("/proc/self/ns/net").ok()?;
+    Some(format!("{} {} {}", boot_id.trim(), namespace.display(), config.listen_address?))
 }
 
 /// Deletes the encrypted files of an earlier process. Blocks.
@@ -84,8 +86,12 @@ pub(crate) async fn record_process(context: &Context, has_stopped: bool) -> Resu
                 sync_directory(&path).map_err(|error| convert_io_error(&path, error))
             })
             .await?;
-            let node =
-                EphemeralNode { node_id, address, network_id: read_network_id(), has_stopped };
+            let node = EphemeralNode {
+                node_id,
+                address,
+                socket_id: read_socket_id(&context.config),
+                has_stopped,
+            };
             Operation::put(key, encode_record(&node))
         }
         _ if has_stopped => return Ok(()),

@@ -155,6 +155,25 @@ def test_searches_fail_at_once_until_a_lost_segment_is_discarded(cluster):
         table.changes(listing["version"])
 
 
+def test_no_row_is_discarded_while_a_silent_search_node_may_have_it(cluster):
+    table = create_photos(cluster)
+    cluster.kill_node(4)
+    command = cluster.nodes[4]["command"]
+    command[command.index("--roles=fetch")] = "--roles=fetch,search"
+    cluster.start_node(4)
+    cluster.kill_node(4)
+    cluster.destroy_worker(2)
+    cluster.restart_search_node()
+    wait_until(lambda: len(cluster.client.get_status()["down_nodes"]) == 2)
+    cluster.client.declare_node_destroyed(cluster.node_ids[2])
+    with pytest.raises(pinrank.UnavailableError, match="last copy"):
+        cluster.connect_client(retry_timeout=1).open_table("photos").discard_lost_rows(
+            max_row_count=2000
+        )
+    cluster.start_node(4)
+    assert [rows["row_count"] for rows in table.list_lost_rows()] == [2000]
+
+
 def test_rows_of_a_lost_patch_do_not_return_to_their_older_values(cluster):
     table = cluster.write_to_worker(1, lambda: create_table(cluster.client, "photos", ROWS))
     feed = pa.table({"id": range(10, 20), "caption": ["revoked"] * 10})

@@ -16,7 +16,7 @@ use pinrank_catalog::{
 };
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
-use pinrank_storage::{PreparedStorage, Storage};
+use pinrank_storage::{PreparedStorage, Storage, StorageConfig};
 use pinrank_table::Tables;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
@@ -73,7 +73,7 @@ impl Node {
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
         // It has its own client, because a call to a node that is starting too marks it as suspect.
         let storage = PreparedStorage::open(
-            config.storage.clone(),
+            StorageConfig { listen_address: Some(config.listen_address), ..config.storage.clone() },
             identity.cluster_id,
             identity.node_id,
             config.roles,

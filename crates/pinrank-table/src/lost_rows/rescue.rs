@@ -7,8 +7,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
+use pinrank_catalog::{KeyValue, NODE_PREFIX, NodeInfo};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::{FileState, Storage};
 use tokio::time::sleep;
 
@@ -23,6 +25,7 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A segment that no search node has fails in each attempt, until its rows are discarded.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_REWRITE_COUNT: usize = 8;
 
 /// Returns whether the workers cannot serve the segment's rows, patches or list of packs.
@@ -35,8 +38,42 @@ pub(super) fn get_pack_list_file(segment: &SegmentRef) -> Option<FileRef> {
     (segment.blob_bytes > 0).then(|| segment.pack_list.unwrap_or(segment.file))
 }
 
-/// Succeeds if a search node has the rows of `entry`, with their patches.
+/// Succeeds if a search node has the rows of `entry`, with their patches. Fails with
+/// `DATA_CORRUPTED` only if all search nodes answer, because a silent one may have the last copy.
 pub(super) async fn probe_search_nodes(
+    context: &WriterContext,
+    snapshot: &Snapshot,
+    entry: &SegmentEntry,
+) -> Result<()> {
+    match take_first_row(context, snapshot, entry).await {
+        Err(error) if error.code == ErrorCode::DataCorrupted => {
+            check_search_nodes_answer(context).await?;
+            take_first_row(context, snapshot, entry).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn check_search_nodes_answer(context: &WriterContext) -> Result<()> {
+    let entries = context.tables.catalog().list(NODE_PREFIX).await?.entries;
+    let nodes: Vec<NodeInfo> = entries.iter().map(KeyValue::decode).collect::<Result<_>>()?;
+    let members = &context.membership.refresh().await?;
+    let checks = nodes.into_iter().filter(|node| node.roles.search).map(|node| async move {
+        if members.iter().any(|member| member.id == node.id)
+            && context.rpc_client.ping(&node.address, PING_TIMEOUT).await.is_ok()
+        {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "search node {} at {} does not answer, and may have the last copy of a segment; resume \
+             it, or remove it if its process has ended",
+            node.id, node.address
+        )))
+    });
+    try_join_all(checks).await.map(drop)
+}
+
+async fn take_first_row(
     context: &WriterContext,
     snapshot: &Snapshot,
     entry: &SegmentEntry,
