@@ -38,6 +38,7 @@ The index is complete if each blob in a snapshot's packs has a stored row or an 
 | A copy is discarded because all its rows were deleted meanwhile | The commit requires an entry for each row without a usable copy, and is stale otherwise |
 | A delete empties a segment, which its commit removes without I/O | Harmless while no two segments share a pack. One flag records that they may, and the segment then waits for a compaction |
 | Later code removes a segment in another way | A log entry that removes blobs without an edit of the index discards the index. The next erasure purges everything, and is still right |
+| A file of the index is damaged | At first that blocked every erasure and purge of the table, as a model that tested it found. Now the index is discarded, and a whole purge replaces it. A file that is only unavailable is waited for |
 | A table of 0.2.0 | A whole purge starts the index before its first pass, and marks it complete after the last |
 | A restore during that purge, or during a merge that prunes dead packs | It changes the index's epoch, which those commits compare |
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use pinrank_catalog::FormatLevel;
-use pinrank_core::{Error, ErrorCode, FileId, Result};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result};
 use tokio::sync::watch;
 
 use super::sparse_packs::{find_purged_packs, list_stored_blobs};
 use super::{Policy, PurgeStep, Targets};
 use crate::commit::Mutation;
-use crate::{RowAddress, Snapshot, SnapshotSelector, TableSelector, TableWriter};
+use crate::dropped_blobs::verify_files;
+use crate::{DroppedBlobIndex, RowAddress, Snapshot, SnapshotSelector, TableSelector, TableWriter};
 
 /// The last pass covers segments committed during the first. Those can hold the obsolete copy of a
 /// deleted row; later ones cannot, because the copy's source segment is gone.
@@ -44,6 +45,9 @@ impl TableWriter {
         ids: Option<Arc<[i64]>>,
         kind: PurgeKind,
     ) -> Result<()> {
+        if let Some(ids) = &ids {
+            self.discard_damaged_index(table, |index| index.list_covering_files(ids)).await?;
+        }
         let head = self.context.tables.get_head(table.name).await?;
         let Some(ids) = ids.filter(|_| head.dropped_blobs.is_complete()) else {
             // The purge then removes every patch with an older key, so those keys become garbage.
@@ -62,6 +66,7 @@ impl TableWriter {
         kind: &PurgeKind,
     ) -> Result<()> {
         let tables = &self.context.tables;
+        self.discard_damaged_index(table, |index| index.list_files().collect()).await?;
         let mut state = tables.get_head(table.name).await?.dropped_blobs.state;
         if state.is_none()
             && tables.catalog().read_format_level().await? >= FormatLevel::RELEASE_0_3
@@ -86,9 +91,34 @@ impl TableWriter {
     ) -> Result<()> {
         let index = self.context.tables.get_head(table.name).await?.dropped_blobs.clone();
         for files in index.plan_merges(includes_all) {
+            let list_inputs = |index: &DroppedBlobIndex| {
+                index.list_files().filter(|file| files.contains(&file.id)).collect()
+            };
+            self.discard_damaged_index(table, list_inputs).await?;
             self.commit_purge_step(table, PurgeStep::MergeIndex { files }).await?;
         }
         Ok(())
+    }
+
+    /// Discards the head's index if one of the files that `select_files` returns has no intact copy.
+    /// The next whole purge replaces it. A file that is only unavailable is an error.
+    async fn discard_damaged_index(
+        &self,
+        table: TableSelector<'_>,
+        select_files: impl FnOnce(&DroppedBlobIndex) -> Vec<FileRef>,
+    ) -> Result<()> {
+        let tables = &self.context.tables;
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let read = verify_files(tables.storage(), select_files(&pin.snapshot().dropped_blobs));
+        match self.report_dropped_table(table, read.boxed().await).await {
+            Err(error) if error.code == ErrorCode::DataCorrupted => {
+                // Without its pin, the file may have been collected instead.
+                pin.confirm().await?;
+                tracing::warn!(table = table.name, %error, "the next erasure purges the whole table");
+                self.commit_purge_step(table, PurgeStep::DiscardIndex).await
+            }
+            outcome => outcome,
+        }
     }
 
     pub(super) async fn commit_purge_step(

@@ -15,6 +15,8 @@ use crate::{LogEntry, Snapshot, Tables, WriterContext};
 pub(crate) enum PurgeStep {
     /// Has compactions record the blobs that they drop, unless they do already.
     StartIndex,
+    /// Removes an index with a damaged file.
+    DiscardIndex,
     /// Records that a whole purge has run since the index's `epoch` began.
     CompleteIndex { epoch: u64 },
     /// Merges `files` of one node of the index.
@@ -28,6 +30,7 @@ pub(crate) enum PurgeStep {
 /// A [`PurgeStep`] whose files are written.
 pub(crate) enum PurgeEdit {
     StartIndex,
+    DiscardIndex,
     CompleteIndex { epoch: u64 },
     MergeIndex(IndexMerge),
     ReplacePatchFiles(Vec<PatchFileReplacement>),
@@ -44,6 +47,7 @@ impl PurgeEdit {
     ) -> Result<Self> {
         Ok(match step {
             PurgeStep::StartIndex => Self::StartIndex,
+            PurgeStep::DiscardIndex => Self::DiscardIndex,
             &PurgeStep::CompleteIndex { epoch } => Self::CompleteIndex { epoch },
             PurgeStep::MergeIndex { files: inputs } => {
                 Self::MergeIndex(IndexMerge::write(&context.tables, files, snapshot, inputs).await?)
@@ -72,6 +76,7 @@ impl PurgeEdit {
         let index = &snapshot.dropped_blobs;
         match self {
             Self::StartIndex => entry.dropped_blobs = index.create_start_edit(version),
+            Self::DiscardIndex => entry.dropped_blobs = index.create_edit(&Arc::default(), false),
             Self::CompleteIndex { epoch } => {
                 entry.dropped_blobs = index.create_completion_edit(*epoch)
             }

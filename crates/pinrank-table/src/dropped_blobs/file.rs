@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future};
 use pinrank_catalog::{decode_record, encode_record};
 use pinrank_core::{Error, FileId, FileRef, Result};
 use pinrank_storage::{Storage, Upload};
@@ -72,7 +72,21 @@ fn decode_file(bytes: &[u8]) -> Result<Vec<DroppedBlob>> {
     }
 }
 
+/// Fails unless each of `files` can be read and decoded.
+pub(crate) async fn verify_files(storage: &Storage, files: Vec<FileRef>) -> Result<()> {
+    read_files(storage, files).try_for_each(|_| future::ok(())).await
+}
+
 impl DroppedBlobIndex {
+    /// Returns the files that a lookup of `ids` reads.
+    pub(crate) fn list_covering_files(&self, ids: &[i64]) -> Vec<FileRef> {
+        let keys = BTreeSet::from_iter(ids.iter().copied().map(compute_key));
+        let files = self.files.iter().filter(|file| {
+            keys.range(file.keys.start()..).next().is_some_and(|key| file.keys.contains(key))
+        });
+        files.map(|file| file.file).collect()
+    }
+
     /// Returns the packs that hold a dropped blob of one of `ids`, and some that no longer exist.
     pub(crate) async fn find_packs(
         &self,
@@ -80,10 +94,7 @@ impl DroppedBlobIndex {
         ids: &[i64],
     ) -> Result<BTreeSet<FileId>> {
         let keys = BTreeSet::from_iter(ids.iter().copied().map(compute_key));
-        let files = self.files.iter().filter(|file| {
-            keys.range(file.keys.start()..).next().is_some_and(|key| file.keys.contains(key))
-        });
-        let mut lists = read_files(storage, files.map(|file| file.file).collect());
+        let mut lists = read_files(storage, self.list_covering_files(ids));
         let mut packs = BTreeSet::new();
         while let Some(blobs) = lists.try_next().await? {
             packs

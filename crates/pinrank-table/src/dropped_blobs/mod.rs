@@ -17,6 +17,7 @@ use std::sync::Arc;
 use pinrank_core::{FileId, FileRef};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::file::verify_files;
 pub(crate) use self::merge::IndexMerge;
 pub(crate) use self::recorder::{DroppedBlobRecorder, DroppedRows};
 use crate::SegmentEntry;

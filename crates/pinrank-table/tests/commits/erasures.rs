@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::Ordering;
 
-use pinrank_catalog::FormatLevel;
+use pinrank_catalog::{FormatLevel, Transaction};
 use pinrank_core::FileRef;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -133,6 +133,30 @@ async fn interrupted_purge_lists_the_blobs_of_a_pack_that_an_update_has_shared_m
     assert!(cluster.stores_blob(&rows[&0]).await, "the purge has rewritten the update's copy");
     node.erase_rows(&[2]).await;
     assert!(!cluster.stores_blob(&rows[&2]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_and_purge_replace_an_index_with_a_lost_file() {
+    for is_erasure in [true, false] {
+        let (cluster, node) = start_coordinator(FormatLevel::NEWEST).await;
+        append_segments(&node, 0..1).await;
+        let old_row = cluster.read_head_rows().await[&7];
+        node.commit(Write::Upsert(create_rows([7], 0))).await;
+        node.writer.compact(TABLE, false).await.unwrap();
+        let files = Vec::from_iter(cluster.get_head().await.dropped_blobs.list_files());
+        assert_eq!(files.len(), 1);
+        let deletion = Transaction::new([], cluster.storage.create_tombstones(&files));
+        cluster.catalog.transact(deletion).await.unwrap();
+        cluster.storage.apply_tombstones().await.unwrap();
+        if is_erasure {
+            node.erase_rows(&[7]).await;
+        } else {
+            node.writer.compact(TABLE, true).await.unwrap();
+        }
+        cluster.collect_old_versions().await;
+        assert!(!cluster.stores_blob(&old_row).await);
+        assert!(cluster.get_head().await.dropped_blobs.is_complete());
+    }
 }
 
 #[tokio::test(start_paused = true)]
