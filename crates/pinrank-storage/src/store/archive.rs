@@ -1,8 +1,5 @@
 //! The directory of the store that holds the archive of the catalog.
 
-use std::error::Error as _;
-use std::io;
-
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
@@ -18,10 +15,13 @@ const FULL_STORE_CODES: [&str; 2] = ["StorageFull", "QuotaExceeded"];
 impl Store {
     /// The object is durable on return. It may use a directory's reserve. A full store is `OVERLOADED`.
     pub async fn write_archive_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        self.verify_mount().await?;
-        let outcome = self.limit_wait(self.objects.put(&get_path(name), bytes.into())).await?;
-        outcome.map_err(convert_write_error)?;
-        self.verify_mount().await
+        let (path, payload) = (get_path(name), bytes.into());
+        match &self.directory {
+            Some(directory) => {
+                self.limit_wait(directory.write_object(path.into(), payload)).await?
+            }
+            None => self.objects.put(&path, payload).await.map(drop).map_err(convert_write_error),
+        }
     }
 
     pub async fn read_archive_object(&self, name: &str) -> Result<Bytes> {
@@ -57,13 +57,7 @@ fn get_path(name: &str) -> Path {
 }
 
 fn convert_write_error(error: object_store::Error) -> Error {
-    let mut sources = std::iter::successors(error.source(), |&source| source.source());
-    let is_full_directory = sources.any(|source| {
-        let kind = source.downcast_ref().map(io::Error::kind);
-        matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
-    });
-    match is_full_directory || FULL_STORE_CODES.iter().any(|code| error.to_string().contains(code))
-    {
+    match FULL_STORE_CODES.iter().any(|code| error.to_string().contains(code)) {
         true => Error::overloaded(error),
         false => convert_error(error),
     }

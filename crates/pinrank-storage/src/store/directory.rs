@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
+use object_store::PutPayload;
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result};
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, statat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::FILES_PREFIX;
@@ -193,6 +194,18 @@ impl StoreDirectory {
         self.write_threads.run_blocking(write).await
     }
 
+    /// Creates or replaces the object at `path` atomically and durably. Unlike a write by its absolute
+    /// path, it cannot reach the bare mount point after an unmount.
+    pub async fn write_object(self: &Arc<Self>, path: String, payload: PutPayload) -> Result<()> {
+        let directory = self.clone();
+        let write = move || {
+            let outcome = replace_entry(&directory.open_root()?, &path, &payload);
+            outcome.map_err(|error| convert_io_error(&directory.root_path.join(&path), error))?;
+            directory.verify_identity()
+        };
+        self.write_threads.run_blocking(write).await
+    }
+
     /// Fails for an outdated copy, which has the store's identity.
     fn verify_generation(&self) -> Result<()> {
         let expected = self.min_generation.load(Ordering::SeqCst);
@@ -313,11 +326,34 @@ fn list_entries(directory: &File) -> io::Result<Vec<(FileId, u64)>> {
     Ok(files)
 }
 
-fn create_generation(root: &File, generation: u64) -> io::Result<()> {
-    match mkdirat(root, GENERATIONS_PREFIX, Mode::from_raw_mode(0o777)) {
-        Ok(()) | Err(Errno::EXIST) => {}
-        Err(error) => return Err(error.into()),
+fn create_subdirectory(root: &File, name: &str) -> io::Result<()> {
+    match mkdirat(root, name, Mode::from_raw_mode(0o777)) {
+        Ok(()) | Err(Errno::EXIST) => Ok(()),
+        Err(error) => Err(error.into()),
     }
+}
+
+/// `path` is in `root` or in a subdirectory of it.
+fn replace_entry(root: &File, path: &str, payload: &PutPayload) -> io::Result<()> {
+    let parent = path.rsplit_once('/').map(|(parent, _)| parent);
+    parent.map_or(Ok(()), |parent| create_subdirectory(root, parent))?;
+    // `object_store` omits such names from its listings.
+    let staging_path = format!("{path}#{}", rand::random::<u32>());
+    let mut file = open_entry(root, &staging_path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+    let outcome = (payload.iter().try_for_each(|bytes| file.write_all(bytes)))
+        .and_then(|()| file.sync_all())
+        .and_then(|()| Ok(renameat(root, &staging_path, root, path)?));
+    if outcome.is_err() {
+        // The first error names the cause.
+        let _ = unlinkat(root, &staging_path, AtFlags::empty());
+    }
+    outcome?;
+    parent.map_or(Ok(()), |parent| open_entry(root, parent, OFlags::RDONLY)?.sync_all())?;
+    root.sync_all()
+}
+
+fn create_generation(root: &File, generation: u64) -> io::Result<()> {
+    create_subdirectory(root, GENERATIONS_PREFIX)?;
     let path = get_generation_path(generation);
     let mut file = open_entry(root, path.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
     file.write_all(generation.to_string().as_bytes())?;

@@ -22,6 +22,12 @@ impl Store {
     /// Overwrites the object at `path`, which must be one of [`REPLACED_PATHS`].
     pub(super) async fn replace_object(&self, path: &str, payload: PutPayload) -> Result<()> {
         debug_assert!(REPLACED_PATHS.contains(&path), "{path}");
+        // A new store has no identity against which its mount could be verified.
+        if let Some(directory) = &self.directory
+            && directory.get_fingerprint().is_some()
+        {
+            return directory.write_object(path.to_owned(), payload).await;
+        }
         let result = self.objects.put(&path.into(), payload).await.map_err(convert_error)?;
         if let Some(versions) = self.versions.as_ref().filter(|_| result.version.is_some()) {
             versions.spawn_replaced_version_deletion();

@@ -61,7 +61,10 @@ impl Store {
     }
 
     pub(super) async fn write_probe(&self, nonce: u64) -> Result<()> {
-        self.verify_mount().await?;
+        if let Some(directory) = &self.directory {
+            let write = directory.write_object(get_probe_path(nonce).into(), PutPayload::new());
+            return self.limit_wait(write).await?;
+        }
         let outcome = self.objects.put(&get_probe_path(nonce), PutPayload::new()).await;
         outcome.map(drop).map_err(convert_error)
     }
