@@ -80,6 +80,13 @@ class WriteInfo(TypedDict):
     ids: list[int]
 
 
+class History(list[WriteInfo]):
+    """Writes in commit order."""
+
+    first_version: int = 1
+    """Every write from this version on is recorded. It exceeds 1 after an upgrade or lost files."""
+
+
 class Retention(TypedDict):
     """How many of the newest versions are retained, and for how long a superseded one is."""
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import datetime
 import json
 import time
+import warnings
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 
@@ -19,6 +20,7 @@ from .records import (
     Commit,
     ErasureStatus,
     GarbageReport,
+    History,
     LeaseInfo,
     LostRows,
     Retention,
@@ -186,11 +188,12 @@ class Table(Reader):
 
     def history(
         self, ids: RowIds | None = None, *, since: datetime.datetime | str | None = None
-    ) -> list[WriteInfo]:
+    ) -> History:
         """List the writes that changed one of `ids`, from the time `since` on, in commit order.
 
         Without `ids`, list every write with all its IDs. The history has no row values, and
         outlives retention, erasures and the lifting of a takedown. It needs the write role.
+        If it lacks the writes before the result's `first_version`, the call also warns.
         """
         # Each page repeats `ids`, which may be an iterator.
         body = json.loads(encode_json({"ids": ids, "since": format_time("since", since)}))
@@ -202,8 +205,17 @@ class Table(Reader):
                 write = writes.setdefault((part["version"], part["sequence"]), part)
                 write["ids"].extend(map(int, part_ids))
             if "next_page_token" not in page:
-                return list(writes.values())
+                break
             body["page_token"] = page["next_page_token"]
+        history = History(writes.values())
+        history.first_version = page["first_version"]
+        if history.first_version > 1:
+            warnings.warn(
+                f"the history of table '{self.name}' is incomplete before version "
+                f"{history.first_version}, because of an upgrade or of lost files",
+                stacklevel=2,
+            )
+        return history
 
     def changes(
         self,

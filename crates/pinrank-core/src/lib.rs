@@ -31,7 +31,7 @@ pub use id::{
 pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json, parse_json_value};
 pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
-    KeyPredicate, Predicate,
+    KeyPredicate, MAX_PREDICATE_BYTES, Predicate,
 };
 pub use scalar::is_utc_zone;
 pub use schema::{

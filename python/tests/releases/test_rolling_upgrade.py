@@ -225,6 +225,15 @@ def test_stopped_cluster_opens_in_both_releases_until_it_is_finalized(tmp_path, 
     assert_start_refused(command)
     with cluster:
         assert_rows_equal(read_sorted_rows(cluster.connect_client()), expected)
+        # No write has been recorded yet, so only the log knows the times.
+        table = cluster.connect_client().open_table("photos")
+        with pytest.warns(UserWarning, match="incomplete before version"):
+            history = table.history([0])
+        first, *_, last = table.list_versions()
+        assert (history, history.first_version > first["version"]) == ([], True)
+        for info in (first, last):
+            with table.pin(as_of=info["committed_at"]) as snapshot:
+                assert snapshot.version == info["version"]
 
 
 def test_bar_file_opens_in_both_releases_and_is_converted_after_finalization(tmp_path):

@@ -15,7 +15,7 @@ import requests
 import pinrank
 import pinrank.aio
 from support.cluster import BINARY_PATH, REPOSITORY_ROOT
-from support.data import PHOTOS, QUERIES, create_table, generate_photos, get_ids
+from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_photos, get_ids
 from support.http import post_search
 from support.oracle import assert_rows_equal, search_rows
 
@@ -223,6 +223,8 @@ def test_reader_gets_an_old_version_without_the_barred_rows(cluster, client, tab
     assert reader.count_rows(where, version=1, exclude_takedowns=True) == len(unbarred)
     with pytest.raises(pinrank.InvalidArgumentError):
         reader.scan(where="id < 0) OR (id >= 0", **options)
+    with pytest.raises(pinrank.NotFoundError, match=f"row {barred_ids[0]} was taken down"):
+        reader.search(vector_ids=[get_ids(unbarred)[0], barred_ids[0]], **options)
     with pytest.raises(pinrank.InvalidArgumentError, match="takedown_version"):
         reader.scan(offset=5, **options)
 
@@ -240,3 +242,13 @@ def test_reader_gets_an_old_version_without_the_barred_rows(cluster, client, tab
     rest = post_search(cluster, table.name, token, page_token=page["next_page_token"], limit=100)
     assert [int(row["id"]) for row in page["rows"] + rest.json()["rows"]] == get_ids(expected)
     assert page["takedown_version"] == rest.json()["takedown_version"] == version
+
+
+def test_too_many_excluded_rows_are_refused_with_their_number(client, table_name):
+    ids = range(10**18, 10**18 + 53_000)
+    table = create_table(client, table_name, create_rows(ids, [[1.0, 0.0]] * len(ids)))
+    table.take_down(ids[:49_000])
+    assert table.count_rows(version=1, exclude_takedowns=True) == 4000
+    table.take_down(ids)
+    with pytest.raises(pinrank.InvalidArgumentError, match="version 1 has 53000 barred rows"):
+        table.count_rows(version=1, exclude_takedowns=True)

@@ -36,6 +36,7 @@ pub use self::key_column::{ColumnKeys, KeyColumn};
 pub use self::key_condition::{KeyCondition, KeyPage, KeyPredicate};
 pub use self::key_dictionary::{KeyDictionary, KeyLease};
 use self::matcher::Matcher;
+pub use self::parser::MAX_PREDICATE_BYTES;
 use crate::{Result, TableSchema};
 
 /// The conjuncts of a longer text are not cached, because a cache entry keeps its expression.

@@ -19,7 +19,8 @@ use super::expression::Expression;
 use crate::scalar::Literal;
 use crate::{Error, Result, TableSchema};
 
-const MAX_PREDICATE_BYTES: usize = 1 << 20;
+/// The size limit of the text of a predicate.
+pub const MAX_PREDICATE_BYTES: usize = 1 << 20;
 const MAX_NESTING_DEPTH: usize = 64;
 
 /// Each condition costs one pass over a column.

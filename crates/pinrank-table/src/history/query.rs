@@ -115,11 +115,15 @@ impl Tables {
                 async move { Ok((version.await?, table_id, first_version)) }.boxed()
             })
             .await?;
-        let Some(version) = version.filter(|&version| version + 1 >= first_version) else {
+        let mut version = version.filter(|&version| version + 1 >= first_version);
+        if version.is_none() && first_version > 1 {
+            version = self.find_retained_version(name, time).await?;
+        }
+        let Some(version) = version else {
             return Err(match first_version {
                 1 => Error::not_found(format!("table '{name}' was created after as_of {text}")),
                 _ => Error::snapshot_expired(format!(
-                    "as_of {text} precedes the history of table '{name}', which starts at version \
+                    "as_of {text} precedes the retained versions and the history of table '{name}', which starts at version \
                      {first_version} because of an upgrade or of lost files; select a version"
                 )),
             });
@@ -135,6 +139,20 @@ impl Tables {
             }
             outcome => outcome,
         }
+    }
+
+    /// Finds the version at `time` from the log, which also has the times of unrecorded commits.
+    async fn find_retained_version(&self, name: &str, time: DateTime<Utc>) -> Result<Option<u64>> {
+        let versions = self.list_versions(name).await?;
+        let Some(index) = versions.iter().rposition(|info| info.committed_at <= time) else {
+            return Ok(None);
+        };
+        // After a tagged or leased version, an expired one may have been the newest.
+        let version = versions[index].version;
+        Ok(versions
+            .get(index + 1)
+            .is_none_or(|next| next.version == version + 1)
+            .then_some(version))
     }
 
     /// `version` was still the newest at `time`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, Predicate, Result};
+use pinrank_core::{Error, MAX_PREDICATE_BYTES, Predicate, Result};
 use pinrank_table::{
     BlocklistReader, BlocklistRecord, Pin, RowSource, SnapshotSelector, TableSelector,
 };
@@ -16,7 +16,7 @@ use pinrank_table::{
 use super::cursor::Cursor;
 use crate::coordinator::{Coordinator, Reservation};
 
-/// Every search node parses the list, and keeps it with its filters.
+/// Bounds the lookup of the barred IDs. The size limit of a filter bounds those that have rows.
 const MAX_EXCLUDED_ID_COUNT: usize = 200_000;
 const PAGE_ID_COUNT: usize = 16_384;
 
@@ -52,8 +52,16 @@ impl Coordinator {
         }
         let (blocklist, versions) =
             (later_pin.clone().open_blocklist().await?, version + 1..=later.id.version);
+        if let Some(ids) = &request.vector_ids {
+            let unbarred_ids =
+                select_unbarred_ids(&blocklist, versions.clone(), ids.clone()).await?;
+            let mut unbarred_ids = unbarred_ids.iter();
+            if let Some(id) = ids.iter().find(|&id| unbarred_ids.next() != Some(id)) {
+                return Err(Error::not_found(format!("vector_ids: row {id} was taken down")));
+            }
+        }
         if let Some(ids) = request.ids.take() {
-            request.ids = Some(select_unbarred_ids(blocklist, versions, ids).await?);
+            request.ids = Some(select_unbarred_ids(&blocklist, versions, ids).await?);
             return Ok(());
         }
         let ids = list_barred_ids(blocklist, versions).await?;
@@ -75,13 +83,20 @@ impl Coordinator {
             Predicate::parse(own_filter, &snapshot.schema)?;
             filter += &format!(" AND ({own_filter}\n)");
         }
+        if filter.len() > MAX_PREDICATE_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "exclude_takedowns: version {version} has {} barred rows, whose IDs exceed the limit of \
+                 {MAX_PREDICATE_BYTES} bytes for a filter; read a later version, or select rows with ids",
+                rows.len()
+            )));
+        }
         request.filter = Some(filter);
         reservation.grow_to(Cursor::estimate_bytes(request))
     }
 }
 
 async fn select_unbarred_ids(
-    blocklist: BlocklistReader,
+    blocklist: &BlocklistReader,
     versions: RangeInclusive<u64>,
     mut ids: Vec<i64>,
 ) -> Result<Vec<i64>> {
