@@ -85,21 +85,29 @@ impl BlocklistReader {
         });
         let blocks = try_join_all(Vec::from_iter(reads)).await?.concat();
         let (delta, legacy_file) = (self.get_delta().await?.clone(), self.legacy_file.clone());
-        let count =
-            blocks.len() * BLOCK_RECORD_COUNT + delta.records.len() + legacy_file.count_ids();
+        let count = blocks.len() * BLOCK_RECORD_COUNT
+            + select_records(&delta.records, range).len()
+            + legacy_file.count_ids();
         let range = range.clone();
         run_cpu_task((count * size_of::<BlocklistRecord>()) as u64, move || {
             let legacy_records = legacy_file.iter_records_from(&range.start);
             let mut records =
                 Vec::from_iter(legacy_records.take_while(|record| *record < range.end));
             for run in blocks.iter().map(|block| &block[..]).chain([&delta.records[..]]) {
-                let find_index = |key| run.partition_point(|record| record < key);
-                records.extend_from_slice(&run[find_index(&range.start)..find_index(&range.end)]);
+                records.extend_from_slice(select_records(run, &range));
             }
             Ok(RecordOrder::Version.combine_records(records))
         })
         .await
     }
+}
+
+fn select_records<'a>(
+    run: &'a [BlocklistRecord],
+    range: &Range<BlocklistRecord>,
+) -> &'a [BlocklistRecord] {
+    let find_index = |key| run.partition_point(|record| record < key);
+    &run[find_index(&range.start)..find_index(&range.end)]
 }
 
 /// Yields the files in version order whose keys overlap `range`.

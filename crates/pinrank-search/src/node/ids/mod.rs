@@ -22,7 +22,7 @@ use self::partition::{ENTRY_HASH_BITS, ENTRY_VALUE_BITS, Partition};
 /// The mean size of the index for each row, with the entries that wait for their removal.
 pub(crate) const ID_INDEX_BYTES_PER_ROW: usize = 11;
 /// Hashing and probing this many IDs takes about half a millisecond.
-pub(crate) const MAX_INLINE_ID_COUNT: usize = 2048;
+pub(crate) const MAX_INLINE_ID_COUNT: usize = 4096;
 
 /// The top bits of a hash select the partition, and the next ones are stored in the entry.
 const PARTITION_BITS: u32 = 10;

@@ -16,6 +16,9 @@ use pinrank_search::scatter::SearchCluster;
 
 /// A read looks up this many barred IDs at a time, so its memory does not depend on their number.
 const CHUNK_ID_COUNT: usize = 4096;
+/// A page this short needs no thread switch and no large allocation. For those, the allocator keeps
+/// megabytes for each thread, and concurrent reads use many threads.
+const PAGE_ID_COUNT: usize = 512;
 
 /// The bars that bind one read, and the last version whose takedowns do. The default has none.
 #[derive(Default)]
@@ -52,20 +55,24 @@ impl BarredRows {
                 .map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]).into()))
         };
         let predicate = run_blocking(parse_filter).await?;
-        let find_records = async |ids: &Option<Vec<i64>>| {
+        let find_barred_ids = async |ids: &Option<Vec<i64>>| {
             let ids = ids.clone().unwrap_or_default();
             let ids = run_blocking(move || Ok(sort_ids(ids).into())).await?;
             let mut records = blocklist.find_records(ids).await?;
             records.retain(|record| versions.contains(&record.version));
-            Ok::<_, Error>(records)
+            Ok::<_, Error>(Vec::from_iter(records.iter().map(|record| record.id)))
         };
-        let mut ids = select_ids(find_records(&request.ids).await?, predicate.clone()).await?;
-        ids.extend(find_records(&request.vector_ids).await?.iter().map(|record| record.id));
+        let mut ids = select_ids(find_barred_ids(&request.ids).await?, predicate.clone()).await?;
+        ids.extend(find_barred_ids(&request.vector_ids).await?);
         check_ids(search, snapshot, &sort_ids(ids)).await?;
         let mut range = BlocklistRecord::select_versions(versions.clone());
         while request.ids.is_none() && !range.is_empty() {
-            let records = blocklist.read_page(&mut range, CHUNK_ID_COUNT).await?;
-            check_ids(search, snapshot, &select_ids(records, predicate.clone()).await?).await?;
+            let mut ids = Vec::with_capacity(CHUNK_ID_COUNT);
+            while ids.len() < CHUNK_ID_COUNT && !range.is_empty() {
+                let records = blocklist.read_page(&mut range, PAGE_ID_COUNT).await?;
+                ids.extend(records.iter().map(|record| record.id));
+            }
+            check_ids(search, snapshot, &select_ids(ids, predicate.clone()).await?).await?;
         }
         Ok(())
     }
@@ -92,13 +99,10 @@ fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
     ids
 }
 
-/// Returns the IDs of `records` that `predicate`, which reads no other column, accepts, ascending.
-async fn select_ids(
-    records: Vec<BlocklistRecord>,
-    predicate: Option<Arc<Predicate>>,
-) -> Result<Vec<i64>> {
-    run_computation(!records.is_empty(), move || {
-        let ids = sort_ids(records.iter().map(|record| record.id).collect());
+/// Returns those of `ids` that `predicate`, which reads no other column, accepts, ascending.
+async fn select_ids(ids: Vec<i64>, predicate: Option<Arc<Predicate>>) -> Result<Vec<i64>> {
+    run_computation(!ids.is_empty(), move || {
+        let ids = sort_ids(ids);
         let Some(predicate) = predicate.filter(|_| !ids.is_empty()) else { return Ok(ids) };
         let ids = Int64Array::from(ids);
         let matches =
