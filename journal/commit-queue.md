@@ -72,3 +72,8 @@ stream of them could starve it.
 Four tiers, each about 8 times the last, are merged at 8 segments. Replaying a day of 5 small writes a second
 and 1,000 rows every 10 s through the policy (the test in `compaction/policy.rs`) gives at most 33 segments that
 are not full, and 3.4 rewrites of each row. Other ratios were not measured.
+
+## A livelock of the simulation
+
+The commit simulation once livelocked while every third read of a forwarding node failed, and its failures became random. We suspected that the node had stopped forwarding.
+With the fixed period restored and the candidates of every failed attempt logged, 120 runs ended, and none omitted a registered coordinator. The livelock remains unexplained.

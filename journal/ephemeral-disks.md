@@ -36,3 +36,6 @@ which daily replacements would grow without limit, so it removes such a worker t
 In the scenario above, an erasure now finishes in 4 s.
 
 The option needs format level 2. After a downgrade, 0.2.0 would write plaintext under a record that still calls the disk ephemeral.
+
+**Wrong first version:** the proof that a process had ended compared advertised addresses. A second node with the same `--advertise` and another `--listen` then ended the wait for a paused one,
+as an independent tester showed. The record has the bound socket too.

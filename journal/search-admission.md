@@ -91,8 +91,9 @@ One run on separate machines had 32 search nodes of 8 cores, 11% steal and a cap
 | The windows after that and after the search for the capacity | 16 and 8 refusals |
 | Just above the capacity | The p50 was 884 ms, of which the ranking took 461: a slight excess fills both the allowed delay and the queue |
 
-The capacity was measured at rankings of 461 ms, and the overload ran at 128 ms, where fewer queries share a scan. So a lone token's least delay rose from 100 to 150 ms. Interpolating
-between those two points gives 92%. **That has not run on separate machines**, and the model's figures above are from before it.
+The capacity was measured at rankings of 461 ms, and the overload ran at 128 ms, where fewer queries share a scan. Raising a lone token's least delay from 100 to 150 ms would give 92%, by interpolation
+between those two points. Commit 57dc0b7 did that, and was reverted: it had not run on separate machines, it would lengthen takedowns, which already missed their limit, and the model's p99 under overload
+exceeded its test's 300 ms.
 
 ## The client
 
@@ -108,6 +109,6 @@ The balancer stays, as the choice among coordinators: it neither limits nor refu
 
 ## Limits
 
-- A coordinator sees only its own tokens. A flood that has coordinators to itself is held to 150 ms, not 30.
+- A coordinator sees only its own tokens. A flood that has coordinators to itself is held to 100 ms, not 30.
 - Work is estimated from the vectors, the rows and K. An expensive filter shows only through its token's latency.
 - A closed loop that grows slowly is no surge, and raises everybody's latency to 400 ms before it waits.

@@ -329,3 +329,22 @@ segment's own scan adds about 3 ms, and rescoring and columns 1 or 2. So it is p
 
 That node's parts took 28 to 33 ms at anything from 680 to 1,030 parts a second, while it read 330M rows a second, or about 27 GB/s. So memory bandwidth sets its cycle, and fewer rows on each node would shorten it: two groups
 of 16 instead of four of 8. **Not built:** having all threads share the oldest scan, which could save those 3 ms.
+
+## Against 0.2.0 on a separate machine
+
+`benchmarks/target_slice.py --short-slices --seed 23 --editor-rate 1320 -- --duration 30 --events capacity,capacity`, on 32 Zen 3 cores with only AVX2. 0.2.0 and 63acc97 ran in turn, three times each.
+The new build has all of this release's changes, and the longer delay under overload that [was reverted](search-admission.md#on-running-clusters). No answer was wrong.
+
+| | 0.2.0 | 63acc97 |
+| --- | --- | --- |
+| Capacity, searches a second | 1,586; 1,850; 1,570 | 3,994; 4,001; 2,645 |
+| Batches meanwhile, MB/s | 35; 38; 34 | 70; 35; 37 |
+| Editors' p99 in the first window, ms | 436; 197; 333 | 158; 143; 938 |
+| The same in the worse of the next two | 171; 127; 209 | 57; 53; 543 |
+| Their p50 in the third | 104; 68; 117 | 23; 24; 63 |
+| Takedown p99, ms | 42; 30; 44 | 37; 42; 245 |
+| Segments at the start | 126; 123; 123 | 42; 42; 111 |
+| Peak memory of a search node, GiB | 12.9; 13.7; 14.0 | 12.3; 12.2; 13.3 |
+
+The capacity is 2.5, 2.2 and 1.7 times that of 0.2.0, against a goal of 3. In the first two runs compaction had finished within the load, and the whole run took 160 s instead of about 100, so they mix
+faster code with larger segments. The third had up to 20% steal, against 10% for its partner. Batches moved the same bytes in two of the three.

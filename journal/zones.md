@@ -101,3 +101,8 @@ The throughput of whole batches was not compared.
 
 The reply names the zone's workers once, in its header. A result of one block names only those that it uses, because 333 addresses would be
 larger than most results.
+
+## A silent search node
+
+An independent tester paused the only search node that had a lost segment. Another node answered `DATA_CORRUPTED`, and `discard-lost` deleted 2,000 rows that were otherwise rescued once the node resumed.
+A segment now counts as lost only while every registered search node answers. The same tester found that a discard ignores the inputs of a compaction whose output is lost; that is open.

@@ -91,7 +91,7 @@ pub struct NodeOptions {
     /// `cluster up` without --search-threads]
     #[arg(long)]
     prefer_first_search_group: bool,
-    /// The latency that a coordinator keeps for other tokens during a flood [default: 100]
+    /// The latency at which a coordinator holds its searches under overload [default: 100]
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
     search_queue_ms: Option<u64>,
     /// The share of the search work that hedges may repeat [default: 5]

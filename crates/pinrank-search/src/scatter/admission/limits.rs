@@ -19,9 +19,6 @@ use super::flow::{
 const BASE_QUERY_COUNT: f64 = 64.0;
 /// The allowed delay of a token within capacity, as a multiple of the target.
 const MAX_DELAY_FACTOR: f64 = 4.0;
-/// The least allowed delay of a token that is alone. With less, nodes on busy hosts lose over a tenth
-/// of their throughput.
-const LONE_DELAY_FACTOR: f64 = 1.5;
 /// The least allowed delay while other tokens search. It leaves their tail within the target.
 const SHARED_DELAY_FACTOR: f64 = 0.3;
 /// An allowed delay exceeds the latency without congestion by this factor, or it would leave cores
@@ -166,11 +163,9 @@ impl Limits {
         let relative_demand = demand / self.max_demand.get_value(now).max(demand).max(1.0);
         let charged_demand = demand.max(total_demand * relative_demand.powi(2));
         let load = charged_demand / self.traffic.get_capacity(now).max(1.0);
-        let min_factor =
-            (BASE_LATENCY_FACTOR * self.base_latency.div_duration_f64(self.target_delay)).clamp(
-                if self.is_shared(now) { SHARED_DELAY_FACTOR } else { LONE_DELAY_FACTOR },
-                MAX_BASE_FACTOR,
-            );
+        let min_factor = (BASE_LATENCY_FACTOR
+            * self.base_latency.div_duration_f64(self.target_delay))
+        .clamp(if self.is_shared(now) { SHARED_DELAY_FACTOR } else { 1.0 }, MAX_BASE_FACTOR);
         (MAX_DELAY_FACTOR / load.max(1.0).powi(4)).max(min_factor)
     }
 

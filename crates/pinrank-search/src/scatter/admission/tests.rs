@@ -171,7 +171,7 @@ async fn overload_is_answered_at_capacity_with_any_number_of_coordinators() {
         });
         let history = history.await;
         assert!(history.summarize(EDITORS, EVENT_MS).throughput >= 0.9);
-        assert!(history.summarize(EDITORS, 5000..7000).p99_ms <= 450);
+        assert!(history.summarize(EDITORS, 5000..7000).p99_ms <= 300);
         assert!(history.max_running_query_count as f64 <= 0.5 * CAPACITY);
     }
 }
