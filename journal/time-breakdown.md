@@ -95,10 +95,11 @@ It is another set of machines, so the comparison is not controlled, and it has n
 
 The target is still missed by 1.5 to 2 times, on twice its cores. What stands in the way, largest first:
 
-1. **A healthy node's part takes about 30 ms,** five times its limit, and the machines are busy. Capacity was only 2.1 times the load. On one such node a cycle over all segments took about 16 ms,
-   so a part lasted nearly two.
+1. **A healthy node's part takes about 30 ms,** five times its limit, and the machines are busy. Capacity was only 2.1 times the load. We first took a part for two cycles of the scan, from the mean
+   number of segments; by Little's law it is about one. Its time hardly changed with the load, at an estimated 27 GB/s, so memory bandwidth may be the limit.
+   Two groups of 16 nodes would halve the bytes of a cycle, and are untried on separate machines.
 2. **Slow machines still decide the tail.** Seven nodes that lost over 20% did 11% of the work, and gave 59% of the last replies.
 3. **Compaction still hardly runs under load:** a job took 41 s, and background threads had 5% of a machine. Segments of 250,000 rows would need 0.85 times the scan time of these.
-   The search nodes were 80% idle during the load, which is the time to do it. Shards moved 17 to 33 times in each window.
+   The search nodes were 80% idle during the load, which is the time to do it. Shards moved up to 33 times in a window. Since then, concurrent jobs go to different search nodes, which has not run on separate machines.
 4. **Stalls of a coordinator.** The slowest searches of one coordinator had pins of 40 to 110 ms beside their rankings, and fired five to seven hedges at once.
 5. **The first two seconds** had a p99 of 669 and 537 ms, and the third 273.

@@ -189,7 +189,10 @@ def assert_start_refused(command):
 
 def test_new_cluster_refuses_the_previous_release(private_cluster):
     private_cluster.kill_node(0)
-    assert_start_refused([PREVIOUS_BINARY_PATH, *private_cluster.nodes[0]["command"][1:]])
+    # The previous release does not know this option.
+    arguments = private_cluster.nodes[0]["command"][1:]
+    arguments = [item for item in arguments if not item.startswith("--request-memory")]
+    assert_start_refused([PREVIOUS_BINARY_PATH, *arguments])
     assert read_upgrade_status(private_cluster)["format_level"] == 2
 
 
