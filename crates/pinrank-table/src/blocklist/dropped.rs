@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use futures::TryFutureExt;
 use pinrank_catalog::{
     Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_record,
 };
@@ -85,7 +86,7 @@ impl Tables {
                 (Some(Location::Levels(levels)), _) => blocklist.levels = levels,
                 (None, Some(outcome)) => return outcome,
                 (None, None) => {
-                    replayed = Some(read(self.replay_blocklist(table_id).await?).await);
+                    replayed = Some(self.replay_blocklist(table_id).and_then(&read).await);
                     continue;
                 }
             }
@@ -143,31 +144,42 @@ impl Tables {
         while let Some((record, revision)) = self.find_dropped_record(table_id).await?
             && record.stored.is_none()
         {
-            let DroppedBlocklist { blocklist, gap } = self.replay_blocklist(table_id).await?;
-            if let Some(TakedownGap { cause, .. }) = gap {
-                if self.find_dropped_record(table_id).await?.is_some_and(|new| new.1 == revision) {
-                    return Err(Error::unavailable(format!(
-                        "the files of dropped table '{}' with ID {table_id} remain until its \
-                         takedowns are readable or discarded: {cause}",
-                        record.name
-                    )));
-                }
-                continue;
+            // Another collector may have stored the bars, and deleted the files that this one reads.
+            if let Err(error) = Box::pin(self.fill_dropped_record(table_id, record, revision)).await
+                && self.find_dropped_record(table_id).await?.is_some_and(|new| new.1 == revision)
+            {
+                return Err(error);
             }
-            let id_count = blocklist.count_ids().await?;
-            if id_count == 0 {
-                self.delete_dropped_record(table_id, &record, revision).await?;
-                continue;
-            }
-            let (location, upload) = Box::pin(self.copy_blocklist(&blocklist)).await?;
-            let record =
-                DroppedRecord { stored: Some(StoredBlocklist { id_count, location }), ..record };
-            let key = TableKeys(table_id).dropped_key();
-            let put = Operation::put(&key, encode_record(&record));
-            let transaction = Transaction::new([Compare::mod_revision(key, revision)], [put]);
-            upload.commit_with(self.catalog(), transaction).await?;
         }
         Ok(())
+    }
+
+    /// Has no effect unless the record is still at `revision`.
+    async fn fill_dropped_record(
+        &self,
+        table_id: TableId,
+        record: DroppedRecord,
+        revision: Revision,
+    ) -> Result<()> {
+        let DroppedBlocklist { blocklist, gap } = self.replay_blocklist(table_id).await?;
+        if let Some(TakedownGap { cause, .. }) = gap {
+            return Err(Error::unavailable(format!(
+                "the files of dropped table '{}' with ID {table_id} remain until its takedowns are \
+                 readable or discarded: {cause}",
+                record.name
+            )));
+        }
+        let id_count = blocklist.count_ids().await?;
+        if id_count == 0 {
+            return self.delete_dropped_record(table_id, &record, revision).await.map(drop);
+        }
+        let (location, upload) = Box::pin(self.copy_blocklist(&blocklist)).await?;
+        let record =
+            DroppedRecord { stored: Some(StoredBlocklist { id_count, location }), ..record };
+        let key = TableKeys(table_id).dropped_key();
+        let put = Operation::put(&key, encode_record(&record));
+        let transaction = Transaction::new([Compare::mod_revision(key, revision)], [put]);
+        upload.commit_with(self.catalog(), transaction).await.map(drop)
     }
 
     /// Lists the files of the kept bars.
