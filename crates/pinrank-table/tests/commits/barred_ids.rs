@@ -115,16 +115,18 @@ async fn bar_files_and_later_changes_outlive_their_table() {
     node.commit(Write::LiftTakedown(vec![1])).await;
     node.commit(Write::TakeDown(vec![0, 2])).await;
     let table_id = cluster.tables.drop_table(TABLE).await.unwrap();
+    // The output of a call beside a collection is discarded, so only the returned one is checked.
     let read_ids = |DroppedBlocklist { blocklist, gap }| async move {
-        assert!(gap.is_none());
-        assert_eq!(blocklist.count_ids().await?, 16_999);
-        assert_eq!(blocklist.find_records([0, 1, 2].into()).await?.len(), 2);
+        let found_count = blocklist.find_records([0, 1, 2].into()).await?.len();
+        let summary = (gap.is_none(), blocklist.count_ids().await?, found_count);
         let records = blocklist.read_page(&mut BlocklistRecord::select_all(), usize::MAX).await?;
-        Ok(Vec::from_iter(records.iter().map(|record| record.id)))
+        Ok((summary, Vec::from_iter(records.iter().map(|record| record.id))))
     };
     for _ in 0..2 {
         let tables = cluster.add_node(0).await.tables;
-        let ids = tables.read_dropped_blocklist(TABLE, table_id, read_ids).await.unwrap();
+        let (summary, ids) =
+            tables.read_dropped_blocklist(TABLE, table_id, read_ids).await.unwrap();
+        assert_eq!(summary, (true, 16_999, 2));
         assert!(ids.into_iter().eq([0].into_iter().chain(2..17_000)));
         tables.collect_dropped_tables().await.unwrap();
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
