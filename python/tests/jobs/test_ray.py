@@ -4,6 +4,7 @@ import gc
 import importlib.util
 import json
 import os
+import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -37,9 +38,12 @@ def read_partitions(tmp_path_factory):
 
         import pinrank.ray
 
+        interrupt_handler = signal.getsignal(signal.SIGINT)
         ray.init("local", num_cpus=3, include_dashboard=False, object_store_memory=512 << 20)
         yield pinrank.ray.read_partitions
         ray.shutdown()
+        # Ray Train leaves a handler that would start Ray again, without these settings.
+        signal.signal(signal.SIGINT, interrupt_handler)
 
 
 def collect_rows(dataset):
