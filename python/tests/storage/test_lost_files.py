@@ -161,6 +161,13 @@ def test_no_row_is_discarded_while_a_silent_search_node_may_have_it(cluster):
     command = cluster.nodes[4]["command"]
     command[command.index("--roles=fetch")] = "--roles=fetch,search"
     cluster.start_node(4)
+    # A node listens before it registers its roles, and reports its status afterwards.
+    wait_until(
+        lambda: any(
+            node["id"] == cluster.node_ids[4] and node["roles"]["search"] and node["status"]
+            for node in cluster.client.get_status()["nodes"]
+        )
+    )
     cluster.kill_node(4)
     cluster.destroy_worker(2)
     cluster.restart_search_node()
