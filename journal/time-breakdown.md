@@ -103,3 +103,12 @@ The target is still missed by 1.5 to 2 times, on twice its cores. What stands in
    The search nodes were 80% idle during the load, which is the time to do it. Shards moved up to 33 times in a window. Since then, concurrent jobs go to different search nodes, which has not run on separate machines.
 4. **Stalls of a coordinator.** The slowest searches of one coordinator had pins of 40 to 110 ms beside their rankings, and fired five to seven hedges at once.
 5. **The first two seconds** had a p99 of 669 and 537 ms, and the third 273.
+
+## The question before the comparison of routings
+
+A part's time hardly depends on the load, so fewer rows on each node should shorten it. But that needs twice the parts, and each is another chance to meet a stalled machine.
+One machine has neither the messages' cost nor the hosts' steal, and the simulation only assumes the lengths of the stalls.
+
+**How long do hosts stop a virtual CPU, and one at a time or all together? With those stalls, is a search faster on 8, 16 or 32 nodes, and do earlier hedges, closer messages or another number of scan threads help?**
+
+The same 75 machines are the smallest cluster with the target's fan-out and load. Eight variants take turns every 5 s in one run, so they meet the same hosts. Coordinators log every part of every search.
