@@ -55,7 +55,7 @@ fn count_null_bits(data_type: &DataType) -> u64 {
 /// Returns whether all values of the stored type `data_type` have the size of a null.
 pub fn has_fixed_size(data_type: &DataType) -> bool {
     match data_type {
-        DataType::Boolean | DataType::FixedSizeBinary(_) => true,
+        DataType::Null | DataType::Boolean | DataType::FixedSizeBinary(_) => true,
         DataType::FixedSizeList(item, _) => has_fixed_size(item.data_type()),
         DataType::Struct(fields) => fields.iter().all(|field| has_fixed_size(field.data_type())),
         _ => data_type.is_primitive(),

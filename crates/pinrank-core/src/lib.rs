@@ -35,6 +35,7 @@ pub use predicate::{
 };
 pub use scalar::is_utc_zone;
 pub use schema::{
-    MAX_DIMENSION, TableSchema, copy_pandas_type, get_pandas_type, restore_struct_nulls,
+    MAX_DIMENSION, MAX_VECTOR_COLUMN_COUNT, TableSchema, VectorColumn, copy_pandas_type,
+    create_vector_array, get_pandas_type, restore_struct_nulls,
 };
 pub use score::{Metric, compare_ranks, compute_cosine, compute_score};

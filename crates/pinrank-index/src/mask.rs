@@ -78,6 +78,14 @@ impl RowMask {
         words.flat_map(|(&word, start)| iter_set_bits(word).map(move |bit| start + bit as u32))
     }
 
+    /// Returns the rows that both masks select.
+    pub fn intersect(&self, other: &Self) -> Self {
+        let words = self.words.iter().zip(other.words()).map(|(left, right)| left & right);
+        let words: Arc<[u64]> = words.collect();
+        let row_count = words.iter().map(|word| word.count_ones() as usize).sum();
+        Self { words, row_count, reordered: Mutex::default() }
+    }
+
     /// Returns this mask without `positions`.
     pub(crate) fn clear_positions(&self, positions: impl IntoIterator<Item = u32>) -> Self {
         self.assign_positions(positions.into_iter().map(|position| (position, false)))

@@ -47,7 +47,8 @@ pub use patch::{
 };
 pub use segment::{
     BlockFile, ConversionMemory, LIST_ITEM_BYTES, PackUsage, SHARD_COUNT, Segment, SegmentDecoder,
-    SegmentRef, ShardId, count_list_items, gather_columns, read_pack_list, write_segment,
+    SegmentRef, ShardId, StoredVectors, count_list_items, gather_columns, read_pack_list,
+    write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

@@ -32,6 +32,9 @@ pub struct ReadRequest {
     /// Searches with the vectors of these rows in the snapshot.
     #[serde(deserialize_with = "deserialize_read_ids")]
     pub vector_ids: Option<Vec<i64>>,
+    /// The vector column to search, instead of the table's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_column: Option<String>,
     /// The number of rows to return for each query vector.
     pub k: Option<usize>,
     /// Omits the rows with a lower score, so that queries may have different row counts.
@@ -131,6 +134,7 @@ impl ReadRequest {
             table: self.table.clone(),
             vectors,
             vector_ids: self.vector_ids.clone(),
+            vector_column: self.vector_column.clone(),
             ids: self.ids.clone(),
             filter: self.filter.clone(),
             columns: self.columns.clone(),
@@ -178,6 +182,9 @@ impl ReadRequest {
         }
         if count_true(&kinds) != 1 {
             return Some("exactly one of vectors, vector_ids, ids and scan is required".into());
+        }
+        if self.vector_column.is_some() && self.query_count().is_none() {
+            return Some("vector_column requires vectors or vector_ids".into());
         }
         if count_true(&selectors) > 1 {
             return Some("at most one of version, lease and tag is allowed".into());

@@ -20,12 +20,13 @@ pub(super) struct Column {
 impl Column {
     pub fn resolve_name(schema: &TableSchema, name: &Word) -> Result<Self> {
         let fields = schema.arrow_schema().fields();
-        let index = find_field(fields, name).map_or_else(|| schema.find_column(&name.value), Ok)?;
+        let index = find_field(fields, name).filter(|&index| !schema.is_dropped(index));
+        let index = index.map_or_else(|| schema.find_column(&name.value), Ok)?;
         Ok(Self::from_index(schema, index))
     }
 
     pub fn from_index(schema: &TableSchema, index: usize) -> Self {
-        let is_narrow = index != schema.vector_column() && !schema.blob_columns().contains(&index);
+        let is_narrow = !schema.is_vector_column(index) && !schema.blob_columns().contains(&index);
         Self { path: vec![index], field: schema.arrow_schema().fields()[index].clone(), is_narrow }
     }
 

@@ -45,8 +45,7 @@ impl KeyColumn {
     /// Returns the forms in which filters commonly test the columns of `schema`, except its IDs.
     pub fn list_common_forms(schema: &TableSchema) -> Vec<Self> {
         let (mut forms, set) = (Vec::new(), Matcher::KeySet(Default::default()));
-        for index in (0..schema.arrow_schema().fields().len()).filter(|&i| i != schema.id_column())
-        {
+        for index in schema.list_columns().filter(|&index| index != schema.id_column()) {
             let column = Column::from_index(schema, index);
             let set_form = Self::new(&column, Some(&set)).filter(|form| form.uses_dictionary);
             forms.extend(Self::new(&column, None));

@@ -1,11 +1,24 @@
 //! The serialized form of a [`TableSchema`]. Its container carries the format version.
 
+use arrow::datatypes::Schema;
 use arrow::ipc::convert::{IpcSchemaEncoder, try_fb_to_schema};
 use arrow::ipc::root_as_schema;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Metric, Result, TableSchema};
+use super::{Roles, VectorColumn};
+use crate::{Error, MAX_DIMENSION, Metric, Result, TableSchema};
+
+/// The key in the Arrow schema's metadata of an [`Evolution`] as JSON. It needs format level 2.
+const EVOLUTION_KEY: &str = "pinrank.evolution";
+
+/// What a table with further vector columns or with dropped columns adds to its encoding.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Evolution {
+    vector_columns: Vec<VectorColumn>,
+    dropped_columns: Vec<usize>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct EncodedSchema {
@@ -19,8 +32,14 @@ pub(super) struct EncodedSchema {
 
 impl From<TableSchema> for EncodedSchema {
     fn from(schema: TableSchema) -> Self {
-        let TableSchema { arrow_schema, id_column, vector_column, blob_columns, metric, .. } =
-            schema;
+        let (fields, roles) = schema.copy_parts();
+        let Roles { id_column, vector_columns, blob_columns, dropped_columns, .. } = roles;
+        let mut arrow_schema = Schema::new(fields);
+        if vector_columns.len() > 1 || !dropped_columns.is_empty() {
+            let evolution = serde_json::json!(Evolution { vector_columns, dropped_columns });
+            arrow_schema.metadata.insert(EVOLUTION_KEY.to_owned(), evolution.to_string());
+        }
+        let (vector_column, metric) = (schema.vector_column(), schema.metric());
         let flatbuffer = IpcSchemaEncoder::new().schema_to_fb(&arrow_schema);
         let arrow_schema = Bytes::copy_from_slice(flatbuffer.finished_data());
         Self { arrow_schema, id_column, vector_column, blob_columns, metric }
@@ -32,17 +51,41 @@ impl TryFrom<EncodedSchema> for TableSchema {
 
     fn try_from(encoded: EncodedSchema) -> Result<Self> {
         let flatbuffer = root_as_schema(&encoded.arrow_schema).map_err(Error::data_corrupted)?;
-        let fields = try_fb_to_schema(flatbuffer).map_err(Error::data_corrupted)?.fields().to_vec();
-        let index = encoded.blob_columns.iter().copied().fold(encoded.id_column, usize::max);
-        if index >= fields.len() {
-            return Err(Error::data_corrupted(format!("the schema has no column {index}")));
+        let schema = try_fb_to_schema(flatbuffer).map_err(Error::data_corrupted)?;
+        let get_field = |index: usize| {
+            (schema.fields().get(index))
+                .ok_or_else(|| Error::data_corrupted(format!("the schema has no column {index}")))
+        };
+        let EncodedSchema { id_column, vector_column, blob_columns, metric, .. } = encoded;
+        let Evolution { vector_columns, dropped_columns } = match schema.metadata.get(EVOLUTION_KEY)
+        {
+            Some(json) => serde_json::from_str(json).map_err(Error::data_corrupted)?,
+            None => {
+                let column =
+                    VectorColumn::from_field(vector_column, get_field(vector_column)?, metric)?;
+                Evolution { vector_columns: vec![column], dropped_columns: Vec::new() }
+            }
+        };
+        get_field(
+            blob_columns.iter().chain(&dropped_columns).copied().fold(id_column, usize::max),
+        )?;
+        for &column in &vector_columns {
+            let VectorColumn { index, dimension, metric } = column;
+            let is_valid = match dropped_columns.contains(&index) {
+                true => (1..=MAX_DIMENSION).contains(&dimension),
+                false => VectorColumn::from_field(index, get_field(index)?, metric)? == column,
+            };
+            if !is_valid {
+                return Err(Error::data_corrupted(format!("column {index} has another dimension")));
+            }
         }
-        Self::from_fields(
-            fields,
-            encoded.id_column,
-            encoded.vector_column,
-            encoded.blob_columns,
-            encoded.metric,
-        )
+        let roles = Roles {
+            id_column,
+            default_vector_column: vector_column,
+            vector_columns,
+            blob_columns,
+            dropped_columns,
+        };
+        Self::from_fields(schema.fields().to_vec(), roles)
     }
 }

@@ -2,6 +2,7 @@
 
 mod cast;
 mod encoding;
+mod evolution;
 mod extension;
 mod normalize;
 mod scalar_cast;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
 use self::encoding::EncodedSchema;
+pub use self::evolution::MAX_VECTOR_COLUMN_COUNT;
 pub(crate) use self::extension::check_period_ordinals;
 pub use self::extension::{copy_pandas_type, get_pandas_type};
 pub(crate) use self::scalar_cast::convert_temporal_keys;
@@ -28,6 +30,7 @@ use self::types::{
     create_vector_field,
 };
 pub(crate) use self::types::{get_list_item, is_binary};
+pub use self::vector::{VectorColumn, create_vector_array};
 use crate::{BlobHandle, Error, Metric, Result};
 
 /// The largest number of components in a vector.
@@ -39,17 +42,26 @@ const MAX_COLUMN_NAME_BYTES: usize = 255;
 /// The columns that a search adds to its result.
 const RESERVED_COLUMN_NAMES: [&str; 3] = ["_query_index", "_rank", "_score"];
 
-/// The columns of a table and their roles. Columns are only appended, so indexes are stable.
+/// The columns of a table and their roles. Indexes are stable: a dropped column keeps its field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "EncodedSchema", try_from = "EncodedSchema")]
 pub struct TableSchema {
     arrow_schema: SchemaRef,
     stored_schema: SchemaRef,
     id_column: usize,
-    vector_column: usize,
+    default_vector_column: VectorColumn,
+    vector_columns: Vec<VectorColumn>,
     blob_columns: Vec<usize>,
-    dimension: usize,
-    metric: Metric,
+    dropped_columns: Vec<usize>,
+}
+
+/// The columns that have each role. Each list ascends, and includes dropped columns.
+struct Roles {
+    id_column: usize,
+    default_vector_column: usize,
+    vector_columns: Vec<VectorColumn>,
+    blob_columns: Vec<usize>,
+    dropped_columns: Vec<usize>,
 }
 
 impl TableSchema {
@@ -86,7 +98,7 @@ impl TableSchema {
     ) -> Result<Self> {
         validate_names(schema.fields())?;
         let find_role =
-            |role, name| find_field(schema, name).map_err(|error| error.with_context(role));
+            |role, name| find_field(schema, &[], name).map_err(|error| error.with_context(role));
         let id_column = find_role("id_column", id_column)?;
         let vector_column = find_role("vector_column", vector_column)?;
         let mut blob_columns = blob_columns
@@ -113,30 +125,30 @@ impl TableSchema {
                 };
             result.map(Arc::new).map_err(|error| add_column_context(error, field))
         });
-        Self::from_fields(
-            fields.collect::<Result<_>>()?,
+        let fields: Vec<FieldRef> = fields.collect::<Result<_>>()?;
+        let default = VectorColumn::from_field(vector_column, &fields[vector_column], metric)?;
+        let roles = Roles {
             id_column,
-            vector_column,
+            default_vector_column: vector_column,
+            vector_columns: vec![default],
             blob_columns,
-            metric,
-        )
+            dropped_columns: Vec::new(),
+        };
+        Self::from_fields(fields, roles)
     }
 
     /// Builds a schema from fields that already have their final types.
-    fn from_fields(
-        fields: Vec<FieldRef>,
-        id_column: usize,
-        vector_column: usize,
-        blob_columns: Vec<usize>,
-        metric: Metric,
-    ) -> Result<Self> {
-        let Some(&DataType::FixedSizeList(_, dimension)) =
-            fields.get(vector_column).map(|field| field.data_type())
-        else {
-            return Err(Error::data_corrupted(format!(
-                "column {vector_column} is not a vector column"
-            )));
-        };
+    fn from_fields(fields: Vec<FieldRef>, roles: Roles) -> Result<Self> {
+        let Roles {
+            id_column,
+            default_vector_column,
+            vector_columns,
+            blob_columns,
+            dropped_columns,
+        } = roles;
+        let default_vector_column = *(vector_columns.iter())
+            .find(|column| column.index == default_vector_column)
+            .ok_or_else(|| Error::data_corrupted("the default vector column has another role"))?;
         let handle_type = DataType::FixedSizeBinary(BlobHandle::ENCODED_LENGTH as i32);
         let stored_fields = Vec::from_iter(fields.iter().enumerate().map(|(index, field)| {
             if !blob_columns.contains(&index) {
@@ -148,10 +160,10 @@ impl TableSchema {
             arrow_schema: Arc::new(Schema::new(fields)),
             stored_schema: Arc::new(Schema::new(stored_fields)),
             id_column,
-            vector_column,
+            default_vector_column,
+            vector_columns,
             blob_columns,
-            dimension: dimension as usize,
-            metric,
+            dropped_columns,
         })
     }
 
@@ -171,12 +183,12 @@ impl TableSchema {
         self.id_column
     }
 
-    /// Returns the index of the vector column.
+    /// Returns the index of the default vector column, which every live row has.
     pub fn vector_column(&self) -> usize {
-        self.vector_column
+        self.default_vector_column.index
     }
 
-    /// Returns the indexes of the blob columns, ascending.
+    /// Returns the indexes of the blob columns, ascending. Segments may have handles in the dropped ones.
     pub fn blob_columns(&self) -> &[usize] {
         &self.blob_columns
     }
@@ -189,39 +201,70 @@ impl TableSchema {
 
     /// Returns the names of the reference columns.
     pub fn list_reference_columns(&self) -> Vec<String> {
-        let indexes = self.blob_columns.iter().filter(|&&index| self.is_reference_column(index));
-        indexes.map(|&index| self.arrow_schema.field(index).name().clone()).collect()
+        let indexes = self.list_blob_columns().filter(|&index| self.is_reference_column(index));
+        indexes.map(|index| self.get_column_name(index).to_owned()).collect()
     }
 
-    /// Returns the number of components in a vector.
+    /// Iterates over the indexes of the blob columns that are not dropped.
+    pub fn list_blob_columns(&self) -> impl Iterator<Item = usize> {
+        self.blob_columns.iter().copied().filter(|&index| !self.is_dropped(index))
+    }
+
+    /// Iterates over the indexes of all columns that are not dropped.
+    pub fn list_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.arrow_schema.fields().len()).filter(|&index| !self.is_dropped(index))
+    }
+
+    /// Returns the indexes of the dropped columns, ascending.
+    pub fn dropped_columns(&self) -> &[usize] {
+        &self.dropped_columns
+    }
+
+    /// Returns whether column `index` is dropped.
+    pub fn is_dropped(&self, index: usize) -> bool {
+        self.dropped_columns.contains(&index)
+    }
+
+    /// Returns whether column `index` is neither the ID nor a vector or blob column.
+    pub fn is_narrow_column(&self, index: usize) -> bool {
+        index != self.id_column
+            && !self.is_vector_column(index)
+            && !self.blob_columns.contains(&index)
+    }
+
+    /// Returns the name of column `index`.
+    pub fn get_column_name(&self, index: usize) -> &str {
+        self.arrow_schema.field(index).name()
+    }
+
+    /// Returns the number of components in a vector of the default column.
     pub fn dimension(&self) -> usize {
-        self.dimension
+        self.default_vector_column.dimension
     }
 
-    /// Returns the similarity measure.
+    /// Returns the similarity measure of the default vector column.
     pub fn metric(&self) -> Metric {
-        self.metric
+        self.default_vector_column.metric
     }
 
     /// Returns the index of the column called `name`.
     pub fn find_column(&self, name: &str) -> Result<usize> {
-        find_field(&self.arrow_schema, name)
+        find_field(&self.arrow_schema, &self.dropped_columns, name)
     }
 
     /// Resolves the `columns` of a request to distinct indexes, the ID column first. `None` selects
     /// all but the vector and blob columns, and `"*"` selects all.
     pub fn select_columns(&self, names: Option<&[String]>) -> Result<Vec<usize>> {
-        let all_columns = 0..self.arrow_schema.fields().len();
         let mut columns = vec![self.id_column];
         match names {
-            None => columns.extend(all_columns.filter(|index| {
-                *index != self.vector_column && !self.blob_columns.contains(index)
-            })),
+            None => {
+                columns.extend(self.list_columns().filter(|&index| self.is_narrow_column(index)))
+            }
             Some(names) => {
                 validate_column_count(names.len())?;
                 for name in names {
                     match name.as_str() {
-                        "*" => columns.extend(all_columns.clone()),
+                        "*" => columns.extend(self.list_columns()),
                         name if RESERVED_COLUMN_NAMES.contains(&name) => {}
                         name => columns.push(self.find_column(name)?),
                     }
@@ -232,35 +275,6 @@ impl TableSchema {
         columns.retain(|&index| selected.insert(index));
         Ok(columns)
     }
-
-    /// Returns this schema with `fields` appended as narrow columns. They must be nullable.
-    pub fn add_columns(&self, fields: &[Field]) -> Result<Self> {
-        if fields.is_empty() {
-            return Err(Error::invalid_argument("the list of columns to add is empty"));
-        }
-        let mut all_fields = self.arrow_schema.fields().to_vec();
-        for field in fields {
-            if !field.is_nullable() {
-                return Err(add_column_context(
-                    Error::invalid_argument("an added column must be nullable"),
-                    field,
-                ));
-            }
-            all_fields.push(
-                create_narrow_field(field)
-                    .map_err(|error| add_column_context(error, field))?
-                    .into(),
-            );
-        }
-        validate_names(&all_fields)?;
-        Self::from_fields(
-            all_fields,
-            self.id_column,
-            self.vector_column,
-            self.blob_columns.clone(),
-            self.metric,
-        )
-    }
 }
 
 /// Prefixes the message of `error` with the name of the column `field`.
@@ -268,16 +282,16 @@ pub(crate) fn add_column_context(error: Error, field: &Field) -> Error {
     error.with_context(format_args!("column '{:.255}'", field.name()))
 }
 
-fn find_field(schema: &Schema, name: &str) -> Result<usize> {
+fn find_field(schema: &Schema, dropped_columns: &[usize], name: &str) -> Result<usize> {
     const MAX_LISTED_NAMES: usize = 20;
-    if let Some((index, _)) = schema.fields().find(name) {
+    let fields = schema.fields().iter().enumerate();
+    let fields = fields.filter(|(index, _)| dropped_columns.binary_search(index).is_err());
+    if let Some((index, _)) = fields.clone().find(|(_, field)| field.name() == name) {
         return Ok(index);
     }
-    let mut names = Vec::from_iter(
-        schema.fields().iter().take(MAX_LISTED_NAMES).map(|field| field.name().as_str()),
-    );
-    if schema.fields().len() > MAX_LISTED_NAMES {
-        names.push("...");
+    let mut names = Vec::from_iter(fields.map(|(_, field)| field.name().as_str()));
+    if names.len() > MAX_LISTED_NAMES {
+        names.splice(MAX_LISTED_NAMES.., ["..."]);
     }
     Err(Error::invalid_argument(format!(
         "column '{name:.255}' does not exist (the columns are {})",

@@ -161,8 +161,8 @@ impl TableSchema {
         index: usize,
         array: &ArrayRef,
     ) -> Result<ArrayRef, ValueError> {
-        if index == self.vector_column {
-            return self.normalize_vectors(array);
+        if let Some(column) = self.vector_columns.iter().find(|column| column.index == index) {
+            return column.normalize_vectors(array, index == self.vector_column());
         }
         if self.is_reference_column(index) && get_decoded_type(array.data_type()).is_string() {
             return self.normalize_column(index, &cast(array, &DataType::LargeBinary)?);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::collections::BTreeMap;
 
 use pinrank_catalog::Catalog;
-use pinrank_core::{Error, FileId, NodeId, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, NodeId, Result, TableId, TableSchema, VectorColumn};
 use pinrank_index::SegmentIndex;
 use pinrank_rpc::Request;
 use pinrank_table::SegmentRef;
@@ -17,10 +17,10 @@ use crate::node::ids::ID_INDEX_BYTES_PER_ROW;
 pub(crate) const RESERVATION_TTL: Duration = Duration::from_secs(15);
 /// Holds each search node's memory for segments, which bounds its capacity while it is silent.
 pub(crate) const BUDGETS_KEY: &str = "search/budgets";
-/// The memory of typical filter columns. What exceeds it can be evicted.
+/// The memory of typical filter columns, for each vector column. What exceeds it can be evicted.
 pub(crate) const FILTER_BYTES_PER_ROW: usize = 16;
-/// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
-const ROW_OVERHEAD_BYTES: usize = 8 + ID_INDEX_BYTES_PER_ROW + 4 + FILTER_BYTES_PER_ROW;
+/// A row's ID, its entry in the ID index, and its offset in the row file.
+const ROW_OVERHEAD_BYTES: usize = 8 + ID_INDEX_BYTES_PER_ROW + 4;
 /// A write fills a node up to this. The rest is for writes that are not checked.
 pub(crate) const MAX_FILLED_PERCENT: usize = 95;
 pub(crate) const FULL_DISK_CAUSE: &str = "its disk is full, so whole rows must fit; free disk space, add \
@@ -108,8 +108,8 @@ impl Capacity {
             true => format!(
                 "the scan codes of {} dimensions take up to {} bytes a row; add search nodes, raise \
                  --search-memory, or run compact --purge after deleting or replacing rows",
-                schema.dimension(),
-                estimate_row_bytes(schema)
+                schema.count_dimensions(),
+                estimate_row_bytes(schema.list_vector_columns())
             ),
             false => FULL_DISK_CAUSE.to_owned(),
         };
@@ -132,9 +132,14 @@ pub(crate) fn estimate_required_bytes(
     stores_rows: bool,
 ) -> usize {
     let column_bytes = if stores_rows { 0 } else { segment.memory_bytes as usize };
-    segment.row_count as usize * estimate_row_bytes(schema) + column_bytes
+    let columns = schema.stored_vector_columns().iter().copied();
+    let columns = columns
+        .filter(|column| segment.has_dropped_values(schema) || !schema.is_dropped(column.index));
+    segment.row_count as usize * estimate_row_bytes(columns) + column_bytes
 }
 
-fn estimate_row_bytes(schema: &TableSchema) -> usize {
-    SegmentIndex::estimate_row_bytes(schema.dimension()) + ROW_OVERHEAD_BYTES
+/// A column counts even before it is filled, so that filling it cannot be refused halfway.
+fn estimate_row_bytes(columns: impl Iterator<Item = VectorColumn>) -> usize {
+    let sizes = columns.map(|column| SegmentIndex::estimate_row_bytes(column.dimension));
+    ROW_OVERHEAD_BYTES + sizes.map(|size| size + FILTER_BYTES_PER_ROW).sum::<usize>()
 }

@@ -170,6 +170,9 @@ impl RankQuery {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RankRows {
+    /// Unless it is the default one. A node of release 0.2.0 refuses the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vector_column: Option<usize>,
     pub filter: Option<Arc<str>>,
     pub queries: Arc<[RankQuery]>,
     pub quota: usize,

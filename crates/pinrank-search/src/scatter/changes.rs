@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{Float32Type, Int64Type};
 use itertools::Itertools;
 use pinrank_core::blocking::run_blocking;
@@ -72,7 +72,7 @@ impl SearchCluster {
         let predicate = request.filter.as_ref().map(|filter| Predicate::parse(filter, schema));
         let predicate = predicate.transpose()?;
         let filter_columns = predicate.as_ref().map_or(&[][..], Predicate::columns);
-        let columns = [schema.id_column(), schema.vector_column()].into_iter();
+        let columns = [schema.id_column(), request.vector_column.index].into_iter();
         let columns = columns.chain(filter_columns.iter().copied()).unique().collect_vec();
         let row_bytes = self.estimate_row_bytes(&target, &columns);
         let (mut byte_count, mut segment_row_count) = (0, 0);
@@ -114,6 +114,10 @@ impl SearchCluster {
         let Ok(rows) = take.await? else { return Ok(None) };
         run_blocking(move || {
             let indexes = select_matches(&rows, &columns, predicate.as_ref())?;
+            // A search of the target reports the missing vector.
+            if indexes.iter().any(|&index| rows.column(1).is_null(index)) {
+                return Ok(None);
+            }
             let matches = score_rows(&request, &rows, &addresses, &indexes);
             Ok(Some(Changes { matches, ..changes }))
         })
@@ -157,7 +161,7 @@ fn select_matches(
 /// Returns, for each query, the rows at `indexes` that reach `min_score`. The first two columns of
 /// `rows` are the ID and the vector.
 fn score_rows(
-    RankRequest { snapshot, vectors: queries, min_score, .. }: &RankRequest,
+    RankRequest { vector_column, vectors: queries, min_score, .. }: &RankRequest,
     rows: &RecordBatch,
     addresses: &[RowAddress],
     indexes: &[usize],
@@ -166,7 +170,7 @@ fn score_rows(
     let score_row = |query: &[f32], index: usize| {
         let vector = vectors.as_fixed_size_list().value(index);
         let components = vector.as_primitive::<Float32Type>().values();
-        let score = compute_score(snapshot.schema.metric(), query, components);
+        let score = compute_score(vector_column.metric, query, components);
         let rank_key = (score, ids.value(index));
         let row = Candidate { rank_key, address: addresses[index], hit_index: None };
         min_score.is_none_or(|min_score| score >= min_score).then_some(row)

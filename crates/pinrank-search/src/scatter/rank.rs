@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::blocking::{run_blocking, run_bulk_computation};
-use pinrank_core::{Error, Predicate, Result};
+use pinrank_core::{Error, Predicate, Result, VectorColumn};
 use pinrank_table::{RowAddress, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 
@@ -43,6 +43,8 @@ const MIN_CHUNK_QUERY_COUNT: usize = 48;
 pub struct RankRequest {
     /// The snapshot to search. The caller keeps it pinned.
     pub snapshot: Arc<Snapshot>,
+    /// The column to search.
+    pub vector_column: VectorColumn,
     /// The query vectors.
     pub vectors: Vec<Vec<f32>>,
     /// The number of rows for each query, at least 1.
@@ -318,6 +320,9 @@ impl SearchCluster {
             plan_part(shard_indexes.iter().map(|&index| shards[index].live_row_count).sum())
         };
         let filter = request.filter.as_deref().map(Arc::from);
+        let default_column = request.snapshot.schema.vector_column();
+        let vector_column =
+            Some(request.vector_column.index).filter(|&index| index != default_column);
         let create_part = |shard_indexes: &[usize]| {
             let selection = match scope {
                 Scope::Shards(_) => SegmentSelection::Shards {
@@ -330,6 +335,7 @@ impl SearchCluster {
             };
             let (quota, attached_count) = plan_part(shard_indexes);
             let operation = RankRows {
+                vector_column,
                 filter: filter.clone(),
                 queries: queries.clone(),
                 quota,
@@ -375,7 +381,7 @@ async fn validate_request(request: &RankRequest) -> Result<()> {
         return Err(Error::invalid_argument("k is 0, but must be at least 1"));
     }
     let schema = request.snapshot.schema.clone();
-    request.vectors.iter().try_for_each(|vector| schema.validate_query(vector))?;
+    request.vectors.iter().try_for_each(|vector| request.vector_column.validate_vector(vector))?;
     match request.filter.clone().filter(|_| request.snapshot.summary.row_count == 0) {
         Some(filter) => run_blocking(move || Predicate::parse(&filter, &schema).map(drop)).await,
         None => Ok(()),

@@ -312,12 +312,14 @@ impl SearchCluster {
 
 /// Returns the mean size of `columns` of a row, at least 1. All narrow columns count as selected.
 fn compute_row_bytes(segment: &SegmentRef, schema: &TableSchema, columns: &[usize]) -> usize {
-    let omitted_bytes = match columns.contains(&schema.vector_column()) {
-        true => 0,
-        false => schema.dimension() * size_of::<f32>(),
-    };
+    let (mut selected_bytes, mut vector_bytes) = (0, 0);
+    for column in schema.list_vector_columns() {
+        let byte_count = column.dimension * size_of::<f32>();
+        vector_bytes += byte_count;
+        selected_bytes += usize::from(columns.contains(&column.index)) * byte_count;
+    }
     let row_bytes = segment.memory_bytes as usize / segment.row_count.max(1) as usize;
-    row_bytes.saturating_sub(omitted_bytes).max(1)
+    (row_bytes.saturating_sub(vector_bytes) + selected_bytes).max(1)
 }
 
 /// Splits `addresses` into chunks, and returns each with its size. That is about [`REPLY_BYTES`]

@@ -156,6 +156,7 @@ impl TestTable {
     /// Creates a request on the latest version whose filter selects `percent` of the rows.
     pub fn create_request(&mut self, query_count: usize, k: usize, percent: i64) -> RankRequest {
         RankRequest {
+            vector_column: self.snapshot.schema.get_vector_column(None).unwrap(),
             snapshot: self.snapshot.clone(),
             vectors: self.generate_vectors(query_count),
             k,
@@ -208,7 +209,7 @@ impl TestTable {
                 Some(("id >=", min_id)) => id >= min_id.parse().unwrap(),
                 Some(filter) => panic!("the test table cannot evaluate {filter:?}"),
             };
-        let metric = request.snapshot.schema.metric();
+        let metric = request.vector_column.metric;
         let mut rows: Vec<_> = list_live_rows(&request.snapshot)
             .filter(|&(id, _)| is_match(id))
             .map(|(id, address)| {

@@ -119,17 +119,13 @@ fn parse_field(column: &ColumnDefinition) -> Result<Field> {
     Ok(Field::new(&column.name, data_type, true))
 }
 
-/// Returns whether `schema` starts with all columns of `base`.
-pub(super) fn is_extension(schema: &TableSchema, base: &TableSchema) -> bool {
-    schema.stored_schema().fields().starts_with(base.stored_schema().fields())
-}
-
 /// Fails for input that was converted to `staged`, unless it can be read with `current`. A repeat
 /// converts it again, so this is no refusal of the write.
 pub(super) fn check_staged_schema(staged: &TableSchema, current: &TableSchema) -> Result<()> {
-    if !is_extension(current, staged) {
+    if !current.is_extension_of(staged) {
         return Err(Error::unavailable(
-            "a restore_version removed columns during the write; repeat the write",
+            "a restore_version, drop_columns or set_default_vector_column changed the columns during \
+             the write; repeat the write",
         ));
     }
     Ok(())

@@ -209,6 +209,7 @@ pub(crate) mod tests {
             row_count,
             min_id: 0,
             max_id: 0,
+            dropped_column_count: 0,
             blob_bytes: 0,
             memory_bytes,
             shard: ShardId::default(),

@@ -88,9 +88,10 @@ async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> 
 
 /// Adds the nullable columns that `batch` lacks.
 fn fill_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<RecordBatch> {
-    let columns = schema.arrow_schema().fields().iter().map(|field| match batch.column_by_name(field.name()) {
+    let fields = schema.arrow_schema().fields().iter().enumerate();
+    let columns = fields.map(|(index, field)| match batch.column_by_name(field.name()) {
         Some(column) => Ok(column.clone()),
-        None if field.is_nullable() => Ok(new_null_array(field.data_type(), batch.num_rows())),
+        None if field.is_nullable() && index != schema.vector_column() => Ok(new_null_array(field.data_type(), batch.num_rows())),
         None => Err(Error::invalid_argument(format!(
             "column '{}' is missing and not nullable; to set other columns of existing rows, use merge",
             field.name()

@@ -54,6 +54,8 @@ impl PayloadFormat for Vec<FileRef> {
 #[serde(default)]
 struct EntryFields {
     dropped_blobs: Option<DroppedBlobEdit>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    dropped_column_counts: Vec<u16>,
 }
 
 /// The fields that format version 4 adds to a snapshot.
@@ -61,6 +63,8 @@ struct EntryFields {
 #[serde(default)]
 struct SnapshotFields {
     dropped_blobs: Arc<DroppedBlobIndex>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    dropped_column_counts: Vec<u16>,
 }
 
 impl PayloadFormat for LogEntry {
@@ -73,7 +77,10 @@ impl PayloadFormat for LogEntry {
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
         );
         let extension = (self.value_key, list_shards(&self.added_segments));
-        let fields = EntryFields { dropped_blobs: self.dropped_blobs.clone() };
+        let fields = EntryFields {
+            dropped_blobs: self.dropped_blobs.clone(),
+            dropped_column_counts: list_dropped_column_counts(&self.added_segments),
+        };
         encode_with_fields(&(self, (patches, &self.blocklist_edits), extension), &fields)
     }
 
@@ -82,9 +89,9 @@ impl PayloadFormat for LogEntry {
             mut entry,
             (patches, blocklist_edits),
             (value_key, shards),
-            EntryFields { dropped_blobs },
+            EntryFields { dropped_blobs, dropped_column_counts },
         ): (Self, (StoredEdits, _), _, _) = decode_with_extensions(bytes)?;
-        set_shards(&mut entry.added_segments, shards);
+        set_skipped_fields(&mut entry.added_segments, shards, dropped_column_counts);
         Ok(Self {
             patch_edits: patches.into_edits()?,
             blocklist_edits,
@@ -102,7 +109,10 @@ impl PayloadFormat for Snapshot {
             StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
         let shards = list_shards(self.segments.iter().map(|entry| &entry.segment));
         let extension = (self.value_key, self.blocklist.erasure_marks, shards);
-        let fields = SnapshotFields { dropped_blobs: self.dropped_blobs.clone() };
+        let dropped_column_counts =
+            list_dropped_column_counts(self.segments.iter().map(|entry| &entry.segment));
+        let fields =
+            SnapshotFields { dropped_blobs: self.dropped_blobs.clone(), dropped_column_counts };
         encode_with_fields(&(self, (patches, &self.blocklist), extension), &fields)
     }
 
@@ -115,9 +125,10 @@ impl PayloadFormat for Snapshot {
         ) = decode_with_extensions(bytes)?;
         snapshot.dropped_blobs = fields.dropped_blobs;
         blocklist.erasure_marks = erasure_marks;
-        set_shards(
+        set_skipped_fields(
             snapshot.segments.iter_mut().map(|entry| &mut Arc::make_mut(entry).segment),
             shards,
+            fields.dropped_column_counts,
         );
         let mut snapshot =
             Self { blocklist: Arc::new(blocklist), value_key, ..snapshot }.validate_checkpoint()?;
@@ -132,11 +143,23 @@ fn list_shards<'a>(segments: impl IntoIterator<Item = &'a SegmentRef>) -> Vec<Sh
     segments.into_iter().map(|segment| segment.shard).collect()
 }
 
+/// It is empty if all counts are 0.
+fn list_dropped_column_counts<'a>(segments: impl IntoIterator<Item = &'a SegmentRef>) -> Vec<u16> {
+    let counts = Vec::from_iter(segments.into_iter().map(|segment| segment.dropped_column_count));
+    if counts.iter().all(|&count| count == 0) { Vec::new() } else { counts }
+}
+
 /// `shards` is empty before format version 3.
-fn set_shards<'a>(segments: impl IntoIterator<Item = &'a mut SegmentRef>, shards: Vec<ShardId>) {
+fn set_skipped_fields<'a>(
+    segments: impl IntoIterator<Item = &'a mut SegmentRef>,
+    shards: Vec<ShardId>,
+    dropped_column_counts: Vec<u16>,
+) {
+    let mut dropped_column_counts = dropped_column_counts.into_iter();
     let mut shards = shards.into_iter().map(|shard| ShardId::from_index(shard.get_index()));
     for segment in segments {
         segment.shard = shards.next().unwrap_or_else(|| ShardId::from_segment(segment.file.id));
+        segment.dropped_column_count = dropped_column_counts.next().unwrap_or(0);
     }
 }
 

@@ -105,7 +105,8 @@ fn replace_values(
     replacements: &[Replacement],
     values: &[(RecordBatch, Vec<u32>)],
 ) -> Result<ArrayRef> {
-    if replacements.is_empty() {
+    // A dropped column has the type `Null`.
+    if replacements.is_empty() || field.data_type().is_null() {
         return Ok(base.clone());
     }
     let (mut arrays, mut array_indexes) = (vec![&**base], vec![0; values.len()]);

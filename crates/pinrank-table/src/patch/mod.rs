@@ -191,7 +191,5 @@ impl PartialEq for PatchList {
 /// Returns whether `column` is a narrow column. Scan codes depend on the ID and the vector, and a
 /// segment's pack list on its blob handles, so changing those takes a copy of the row.
 pub(crate) fn is_patchable(schema: &TableSchema, column: usize) -> bool {
-    column < schema.stored_schema().fields().len()
-        && ![schema.id_column(), schema.vector_column()].contains(&column)
-        && !schema.blob_columns().contains(&column)
+    column < schema.stored_schema().fields().len() && schema.is_narrow_column(column)
 }

@@ -1,19 +1,13 @@
 //! The Parquet encoding of a segment.
-//!
-//! A vector is one fixed-length byte array, not a Parquet list. It has no repetition or definition
-//! levels, so its pages are copied to memory as they are (journal/segment-format.md).
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::{iter, mem};
 
-use arrow::array::{
-    ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array, RecordBatch,
-    RecordBatchIterator, RecordBatchReader,
-};
-use arrow::buffer::MutableBuffer;
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchIterator, RecordBatchReader};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, Float32Type, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{
@@ -25,7 +19,7 @@ use parquet::errors::Result as ParquetResult;
 use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::ChunkReader;
-use parquet::file::serialized_reader::SerializedPageReader;
+
 use parquet::schema::types::ColumnPath;
 use pinrank_core::decoded_size::{count_decoded_bits, count_fitting_rows};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
@@ -34,10 +28,10 @@ use serde::{Deserialize, Serialize};
 use super::PackUsage;
 use super::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
 use super::page_headers::check_page_headers;
+use super::vector_pages::{StoredVectors, convert_to_bytes};
 
-const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored in little-endian order");
-
-const FORMAT_VERSION: &str = "1";
+/// The second is that of a segment with several vector columns.
+const FORMAT_VERSIONS: [&str; 2] = ["1", "2"];
 const FORMAT_VERSION_KEY: &str = "pinrank.format_version";
 const FOOTER_KEY: &str = "pinrank.segment";
 
@@ -52,7 +46,10 @@ const MAX_BATCH_ITEM_COUNT: usize = 4 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Footer {
     pub id_column: usize,
+    /// The default vector column when the segment was written.
     pub vector_column: usize,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_vector_columns: Vec<usize>,
     /// The pack list, unless it is a separate file.
     pub packs: Option<Vec<PackUsage>>,
 }
@@ -77,7 +74,7 @@ pub(super) fn split_row_groups(schema: &TableSchema, batches: &[RecordBatch]) ->
                 for (column, array) in batch.columns().iter().enumerate() {
                     bit_count +=
                         count_decoded_bits(array, array.data_type(), start..start + row_count);
-                    if column != schema.vector_column() {
+                    if !schema.is_vector_column(column) {
                         item_count += count_list_items(array, start..start + row_count);
                     }
                 }
@@ -108,22 +105,26 @@ pub(super) fn encode_segment(
     packs: Option<Vec<PackUsage>>,
     memory_bytes: u64,
 ) -> Result<Bytes> {
-    let footer =
-        Footer { id_column: schema.id_column(), vector_column: schema.vector_column(), packs };
+    let (id_column, vector_column) = (schema.id_column(), schema.vector_column());
+    let indexes = schema.list_vector_columns().map(|column| column.index);
+    let other_vector_columns = Vec::from_iter(indexes.filter(|&index| index != vector_column));
+    let version = FORMAT_VERSIONS[usize::from(!other_vector_columns.is_empty())];
+    let footer = Footer { id_column, vector_column, other_vector_columns, packs };
     let footer = serde_json::to_string(&footer).map_err(Error::internal)?;
     let mut output = Vec::with_capacity((memory_bytes + memory_bytes / 16) as usize + 4096);
     advise_huge_pages(output.spare_capacity_mut());
-    let metadata = write_batches(&mut output, schema, groups, build_properties(schema, footer))
-        .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
+    let metadata =
+        write_batches(&mut output, schema, groups, build_properties(schema, version, footer))
+            .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
     // A segment that readers would refuse must not be committed.
     let output = Bytes::from(output);
     check_page_headers(&output, &metadata, memory_bytes).map_err(Error::internal)?;
     Ok(output)
 }
 
-fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
+fn build_properties(schema: &TableSchema, version: &str, footer: String) -> WriterProperties {
     let metadata = vec![
-        KeyValue::new(FORMAT_VERSION_KEY.to_owned(), FORMAT_VERSION.to_owned()),
+        KeyValue::new(FORMAT_VERSION_KEY.to_owned(), version.to_owned()),
         KeyValue::new(FOOTER_KEY.to_owned(), footer),
         // Like `generate_file_salt`, as text.
         KeyValue::new("pinrank.salt".to_owned(), format!("{:032x}", rand::random::<u128>())),
@@ -133,7 +134,7 @@ fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
         .set_key_value_metadata(Some(metadata))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_compression(Compression::LZ4_RAW);
-    for &index in [schema.id_column(), schema.vector_column()].iter().chain(schema.blob_columns()) {
+    for index in schema.list_columns().filter(|&index| !schema.is_narrow_column(index)) {
         let path = ColumnPath::new(vec![schema.stored_schema().field(index).name().clone()]);
         builder = builder
             .set_column_dictionary_enabled(path.clone(), false)
@@ -149,22 +150,22 @@ fn write_batches(
     groups: Vec<RowGroup>,
     properties: WriterProperties,
 ) -> ParquetResult<ParquetMetaData> {
-    let vector_column = schema.vector_column();
-    let vector_bytes = (schema.dimension() * size_of::<f32>()) as i32;
     let mut fields = schema.stored_schema().fields().to_vec();
-    fields[vector_column] =
-        Field::new(fields[vector_column].name(), DataType::FixedSizeBinary(vector_bytes), false)
-            .into();
+    for column in schema.list_vector_columns() {
+        let mut batches = groups.iter().flat_map(|group| &group.batches);
+        let has_nulls = batches.any(|batch| batch.column(column.index).null_count() > 0);
+        let data_type = DataType::FixedSizeBinary((column.dimension * size_of::<f32>()) as i32);
+        fields[column.index] = Field::new(fields[column.index].name(), data_type, has_nulls).into();
+    }
     let file_schema = Arc::new(Schema::new(fields));
 
     let mut writer = ArrowWriter::try_new(output, file_schema.clone(), Some(properties))?;
     for group in groups {
         for batch in group.batches {
             let (_, mut columns, _) = batch.into_parts();
-            let components = columns[vector_column].as_fixed_size_list().values();
-            let buffer = components.as_primitive::<Float32Type>().values().inner().clone();
-            columns[vector_column] =
-                Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
+            for column in schema.list_vector_columns() {
+                columns[column.index] = convert_to_bytes(&columns[column.index])?;
+            }
             writer.write(&RecordBatch::try_new(file_schema.clone(), columns)?)?;
         }
         writer.flush()?;
@@ -195,9 +196,9 @@ pub(super) fn decode_footer<T: ChunkReader + 'static>(
         value.ok_or_else(|| Error::data_corrupted(format!("the Parquet metadata lacks '{key}'")))
     };
     let version = get_value(FORMAT_VERSION_KEY)?;
-    if version != FORMAT_VERSION {
+    if !FORMAT_VERSIONS.contains(&version) {
         return Err(Error::data_corrupted(format!(
-            "the segment has format version {version}, but this release reads {FORMAT_VERSION}"
+            "the segment has format version {version}, but this release reads 1 and 2"
         )));
     }
     let footer = serde_json::from_str(get_value(FOOTER_KEY)?).map_err(Error::data_corrupted)?;
@@ -215,18 +216,10 @@ fn read_columns(
     decoder: SegmentDecoder<Bytes>,
     file_bytes: usize,
 ) -> Result<(Footer, Vec<ArrayRef>)> {
-    let (footer, dimension) = (decoder.footer.clone(), decoder.dimension);
-    let mut allocation = Vec::<f32>::with_capacity((decoder.row_count * dimension).min(file_bytes));
-    advise_huge_pages(allocation.spare_capacity_mut());
-    let mut buffer = MutableBuffer::from(allocation);
-    decoder.visit_vector_pages(|page| {
-        buffer.extend_from_slice(page);
-        Ok(())
-    })?;
-    let item = Field::new_list_field(DataType::Float32, true).into();
-    let components = Arc::new(Float32Array::new(buffer.into(), None));
-    let vectors = FixedSizeListArray::try_new(item, dimension as i32, components, None)
-        .map_err(Error::data_corrupted)?;
+    let footer = decoder.footer.clone();
+    let read_column = |stored| decoder.read_vector_column(stored, file_bytes);
+    let vectors: Vec<_> = decoder.vector_columns.iter().map(read_column).collect::<Result<_>>()?;
+    let indexes = Vec::from_iter(decoder.vector_columns.iter().map(|stored| stored.column));
 
     let reader = decoder.read_other_columns(usize::MAX)?;
     let schema = reader.schema();
@@ -235,21 +228,20 @@ fn read_columns(
         concat_batches(&schema, &batches).map_err(Error::data_corrupted)?.into_parts();
     // The reader's buffers grow by doubling, and only unshared ones can shrink.
     drop(batches);
-    columns.iter_mut().for_each(arrow::array::Array::shrink_to_fit);
-    columns.insert(footer.vector_column, Arc::new(vectors));
+    columns.iter_mut().for_each(Array::shrink_to_fit);
+    indexes.into_iter().zip(vectors).for_each(|(index, array)| columns.insert(index, array));
     Ok((footer, columns))
 }
 
 /// Decodes a segment piece by piece. Its reads block, and panic if a column's metadata contradicts its
 /// pages.
 pub struct SegmentDecoder<T: ChunkReader> {
-    file: Arc<T>,
-    builder: ParquetRecordBatchReaderBuilder<T>,
+    pub(super) file: Arc<T>,
+    pub(super) builder: ParquetRecordBatchReaderBuilder<T>,
     footer: Footer,
-    vector_leaf: usize,
+    vector_columns: Vec<StoredVectors>,
     other_leaves: Vec<usize>,
-    row_count: usize,
-    dimension: usize,
+    pub(super) row_count: usize,
 }
 
 impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
@@ -257,54 +249,30 @@ impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
     pub fn new(file: T, memory_bytes: u64) -> Result<Self> {
         let (footer, builder) = decode_footer(file.clone())?;
         check_page_headers(&file, builder.metadata(), memory_bytes)?;
-        let descriptor = builder.parquet_schema();
-        let (vector_leaves, other_leaves): (Vec<_>, Vec<_>) = (0..descriptor.num_columns())
-            .partition(|&leaf| descriptor.get_column_root_idx(leaf) == footer.vector_column);
-        let get_type =
-            |index: usize| builder.schema().fields().get(index).map(|field| field.data_type());
-        let (Some(DataType::Int64), Some(&DataType::FixedSizeBinary(vector_bytes)), &[vector_leaf]) =
-            (get_type(footer.id_column), get_type(footer.vector_column), vector_leaves.as_slice())
-        else {
-            return Err(Error::data_corrupted("the ID or vector column has the wrong type"));
-        };
+        let id_field = builder.schema().fields().get(footer.id_column);
+        if id_field.map(|field| field.data_type()) != Some(&DataType::Int64) {
+            return Err(Error::data_corrupted("the ID column has the wrong type"));
+        }
+        let indexes = footer.other_vector_columns.iter().chain([&footer.vector_column]);
+        let find_vectors = |&column| StoredVectors::find_column(&builder, column);
+        let vector_columns: Vec<_> =
+            BTreeSet::from_iter(indexes).into_iter().map(find_vectors).collect::<Result<_>>()?;
+        let mut other_leaves = Vec::from_iter(0..builder.parquet_schema().num_columns());
+        other_leaves.retain(|&leaf| vector_columns.iter().all(|stored| stored.leaf != leaf));
         let row_count = builder.metadata().file_metadata().num_rows();
         let row_count = usize::try_from(row_count).map_err(Error::data_corrupted)?;
-        let dimension =
-            usize::try_from(vector_bytes).map_err(Error::data_corrupted)? / size_of::<f32>();
-        Ok(Self {
-            file: file.into(),
-            builder,
-            footer,
-            vector_leaf,
-            other_leaves,
-            row_count,
-            dimension,
-        })
+        // The file does not bound the size of null vectors.
+        let dimensions = vector_columns.iter().filter(|stored| stored.has_nulls);
+        let dimension_sum: usize = dimensions.map(|stored| stored.dimension).sum();
+        if row_count.saturating_mul(dimension_sum * size_of::<f32>()) as u64 > memory_bytes {
+            return Err(Error::data_corrupted("the vectors exceed the size of the segment"));
+        }
+        Ok(Self { file: file.into(), builder, footer, vector_columns, other_leaves, row_count })
     }
 
-    /// Passes the pages of the vector column to `visit`, in order. Each is the bytes of whole vectors.
-    pub fn visit_vector_pages(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let (vector_bytes, mut byte_count) = (self.dimension * size_of::<f32>(), 0);
-        for row_group in self.builder.metadata().row_groups() {
-            let row_count = usize::try_from(row_group.num_rows()).map_err(Error::data_corrupted)?;
-            let chunk = row_group.column(self.vector_leaf);
-            let pages = SerializedPageReader::new(self.file.clone(), chunk, row_count, None);
-            for page in pages.map_err(Error::data_corrupted)? {
-                let page = page.map_err(Error::data_corrupted)?;
-                if !page.buffer().len().is_multiple_of(vector_bytes) {
-                    return Err(Error::data_corrupted("a page ends inside a vector"));
-                }
-                byte_count += page.buffer().len();
-                visit(page.buffer())?;
-            }
-        }
-        if Some(byte_count) != self.row_count.checked_mul(vector_bytes) {
-            return Err(Error::data_corrupted(format!(
-                "the vector column has {byte_count} bytes for {} rows",
-                self.row_count
-            )));
-        }
-        Ok(())
+    /// Returns the vector columns of the file, in table order.
+    pub fn vector_columns(&self) -> &[StoredVectors] {
+        &self.vector_columns
     }
 
     /// Returns all columns but the vectors, in batches of at most `max_row_count` rows.

@@ -36,6 +36,10 @@ fn gather_column(
     column: usize,
     data_type: &DataType,
 ) -> Result<ArrayRef> {
+    // Older segments still have the values of a dropped column.
+    if data_type.is_null() {
+        return Ok(new_null_array(data_type, rows.len()));
+    }
     let list_arrays = || segments.iter().map(|segment| Some(&**segment.get(column)?));
     if let Some(arrays) = list_arrays().collect::<Option<Vec<&dyn Array>>>() {
         return Ok(interleave(&arrays, rows)?);

@@ -11,10 +11,11 @@ mod page_headers;
 mod shard;
 #[cfg(test)]
 pub(crate) mod tests;
+mod vector_pages;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{Float32Type, Int64Type, Schema};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Int64Type, Schema};
 use bytes::Bytes;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
@@ -34,6 +35,7 @@ use self::pack_list::build_pack_list;
 pub(crate) use self::pack_list::encode_pack_list;
 pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
 pub use self::shard::{SHARD_COUNT, ShardId};
+pub use self::vector_pages::StoredVectors;
 
 /// The row count at which writers start another segment.
 pub const MAX_SEGMENT_ROWS: u64 = 256 << 10;
@@ -68,6 +70,17 @@ pub struct SegmentRef {
     /// Only [`PayloadFormat`](crate::PayloadFormat) stores it.
     #[serde(skip)]
     pub shard: ShardId,
+    /// How many columns the table had dropped when the segment was committed. Only
+    /// [`PayloadFormat`](crate::PayloadFormat) stores it.
+    #[serde(skip)]
+    pub dropped_column_count: u16,
+}
+
+impl SegmentRef {
+    /// Returns whether the segment may have values in columns that `schema` has dropped.
+    pub fn has_dropped_values(&self, schema: &TableSchema) -> bool {
+        usize::from(self.dropped_column_count) < schema.dropped_columns().len()
+    }
 }
 
 /// A segment in memory. Any row can be read in constant time.
@@ -109,7 +122,7 @@ impl Segment {
         self.id_index.ids()
     }
 
-    /// Returns the components of all vectors, in row-major order.
+    /// Returns the components of the vector column that was the default, in row-major order.
     pub fn vectors(&self) -> &ScalarBuffer<f32> {
         &self.vectors
     }
@@ -132,10 +145,14 @@ impl Segment {
     ///
     /// Panics if `schema` is not that of a snapshot that contains the segment.
     pub fn get_rows(&self, schema: &TableSchema) -> RecordBatch {
-        let fields = schema.stored_schema().fields().iter().cloned();
-        let (fields, columns): (Vec<_>, _) = fields.zip(self.columns.clone()).unzip();
+        let get_column = |(field, array): (&FieldRef, &ArrayRef)| match field.data_type() {
+            DataType::Null => (field.clone(), new_null_array(&DataType::Null, array.len())),
+            _ => (field.clone(), array.clone()),
+        };
+        let fields = schema.stored_schema().fields().iter();
+        let (fields, columns): (Vec<_>, _) = fields.zip(&self.columns).map(get_column).unzip();
         RecordBatch::try_new(Schema::new(fields).into(), columns)
-            .expect("a table's schemas differ only in appended nullable columns")
+            .expect("a table's schemas differ only in appended and dropped columns")
     }
 
     /// Returns the handles that reference `pack`, those of deleted rows included. No schema is
@@ -203,7 +220,17 @@ pub async fn write_segment(
     };
     let (file, pack_list) = tokio::try_join!(upload.write_file(segment), write_pack_list)?;
     let shard = ShardId::from_segment(file.id);
-    Ok(SegmentRef { file, pack_list, row_count, min_id, max_id, blob_bytes, memory_bytes, shard })
+    Ok(SegmentRef {
+        file,
+        pack_list,
+        row_count,
+        min_id,
+        max_id,
+        blob_bytes,
+        memory_bytes,
+        shard,
+        dropped_column_count: 0,
+    })
 }
 
 fn compute_id_range(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(i64, i64)> {

@@ -137,10 +137,10 @@ fn unknown_format_version_is_refused() {
         encode_segment(&schema, split_row_groups(&schema, &[rows]), None, 1000).unwrap().to_vec();
     let entry = b"pinrank.format_version\x18\x011";
     let offset = bytes.windows(entry.len()).position(|window| window == entry).unwrap();
-    bytes[offset + entry.len() - 1] = b'2';
+    bytes[offset + entry.len() - 1] = b'3';
     let error = decode_segment(bytes.into(), u64::MAX).err().unwrap();
     assert_eq!(error.code, ErrorCode::DataCorrupted);
-    assert!(error.message.contains("format version 2"), "{error}");
+    assert!(error.message.contains("format version 3"), "{error}");
 }
 
 /// Decodes 40 adjacent rows of 1 MiB among 4,000 short ones, in batches of 1 MiB by the mean row.

@@ -170,6 +170,7 @@ impl Draft {
             row_count: SEGMENT_ROW_COUNT,
             min_id: 0,
             max_id: i64::from(SEGMENT_ROW_COUNT),
+            dropped_column_count: 0,
             blob_bytes: usages.len() as u64,
             memory_bytes: 160 << 20,
         });

@@ -20,6 +20,7 @@ fn create_reference(id: u8) -> SegmentRef {
         row_count,
         min_id: 0,
         max_id: 1,
+        dropped_column_count: 0,
         blob_bytes,
         memory_bytes,
         shard: Default::default(),

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result, TableSchema, compute_checksum};
+use pinrank_core::{Error, FileId, Result, TableSchema, VectorColumn, compute_checksum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,7 +22,7 @@ use super::cache_file::CacheFile;
 use crate::LocalDirectory;
 
 /// Change this with the layout of any file. A file of another version is rebuilt.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 /// The files of a segment that is not loaded stay this long, for a restart or a move back.
 const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
 /// With less space than this, a few large compactions could fill the disk.
@@ -312,14 +312,13 @@ impl SegmentFiles {
     /// Arrow's row format and the meaning of scan codes may change with any release.
     fn format_identity(&self, schema: &TableSchema) -> String {
         let (release, arrow) = (env!("CARGO_PKG_VERSION"), arrow::ARROW_VERSION);
+        // Unlike the default, the first vector column is that of every version.
+        let VectorColumn { index, dimension, metric } = schema.stored_vector_columns()[0];
         format!(
-            "segment {}, ID column {}, vector column {}, dimension {}, metric {}, format \
-             {FORMAT_VERSION}, pinrank {release}, arrow {arrow}",
+            "segment {}, ID column {}, vector column {index}, dimension {dimension}, metric {metric}, \
+             format {FORMAT_VERSION}, pinrank {release}, arrow {arrow}",
             self.id,
             schema.id_column(),
-            schema.vector_column(),
-            schema.dimension(),
-            schema.metric()
         )
     }
 }

@@ -7,3 +7,4 @@ pub(crate) mod records;
 pub(crate) mod row_file;
 pub(crate) mod segment_download;
 pub(crate) mod value_file;
+pub(crate) mod vector_records;

@@ -1,30 +1,28 @@
 //! The local file of a segment's rows, for segments that do not fit in memory.
 //!
-//! The body is one record for each vector, and then one record in Arrow's row format for the other
+//! The body is one record for each vector of each vector column, and then one record in Arrow's row format for the other
 //! columns of each row. A record ends with a checksum, so one small read gives a verified row.
 
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, Int64Array, RecordBatch,
-    RecordBatchReader,
-};
-use arrow::buffer::ScalarBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchReader};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Field, Float32Type, Int64Type, Schema};
+use arrow::datatypes::{Field, Float32Type, Int64Type, Schema};
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use pinrank_client::{find_batch_end, measure_array};
 use pinrank_core::ipc::{decode_batch, encode_batch};
-use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
+use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, create_vector_array};
 use pinrank_index::VectorReader;
 use pinrank_table::{BlockFile, ConversionMemory, SegmentDecoder, SegmentRef, count_list_items};
 use serde::{Deserialize, Serialize};
 
 use super::local_files::{FileKind, SegmentFiles};
 use super::records::{CHECKSUM_BYTES, RecordReader, write_record};
+use super::vector_records::{VectorLayout, VectorRecords};
 
 /// Rows are encoded and decoded in chunks of about this size.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -44,11 +42,16 @@ struct Trailer {
     ids: Vec<i64>,
     /// The start of each row's record after the vectors, and then their end.
     record_offsets: Vec<u32>,
+    vector_layouts: Vec<VectorLayout>,
 }
 
 pub(crate) struct RowFile {
-    records: RecordReader,
-    schema: Arc<TableSchema>,
+    records: Arc<RecordReader>,
+    id_column: usize,
+    /// In table order.
+    vector_columns: Vec<Arc<VectorRecords>>,
+    /// The offset of the first record after the vectors.
+    record_start: u64,
     /// As in [`Trailer`].
     record_types: Bytes,
     converter: RowConverter,
@@ -63,17 +66,31 @@ impl RowFile {
         let column_sizes =
             Vec::from_iter(columns.iter().map(|array| array.get_array_memory_size()));
         files.write_file(FileKind::Rows, schema, column_sizes.iter().sum(), |writer| {
-            let vectors = bytemuck::cast_slice(get_components(&columns[schema.vector_column()]));
-            for (position, vector) in (0..).zip(vectors.chunks(4 * schema.dimension())) {
-                write_record(writer, files, position, vector)?;
+            let (mut record_columns, mut vector_layouts) = (Vec::new(), Vec::new());
+            for (column, array) in columns.iter().enumerate() {
+                let vectors =
+                    array.as_fixed_size_list_opt().filter(|_| schema.is_vector_column(column));
+                let Some(vectors) = vectors else {
+                    record_columns.push(array.clone());
+                    continue;
+                };
+                let dimension = vectors.value_length() as usize;
+                for (position, vector) in (0..).zip(get_components(array).chunks(dimension)) {
+                    write_record(writer, files, position, bytemuck::cast_slice(vector))?;
+                }
+                vector_layouts.push(VectorLayout::new(column, dimension, vectors.nulls()));
             }
-            let mut record_columns = columns.to_vec();
-            record_columns.remove(schema.vector_column());
             let types = create_record_types(&record_columns);
             let record_offsets =
                 write_rows(writer, files, &create_converter(&types)?, &record_columns)?;
             let ids = columns[schema.id_column()].as_primitive::<Int64Type>().values().to_vec();
-            Ok(Trailer { record_types: encode_batch(&types)?, column_sizes, ids, record_offsets })
+            Ok(Trailer {
+                record_types: encode_batch(&types)?,
+                column_sizes,
+                ids,
+                record_offsets,
+                vector_layouts,
+            })
         })
     }
 
@@ -87,20 +104,29 @@ impl RowFile {
         let (decoder, byte_count) =
             (SegmentDecoder::new(file, segment.memory_bytes)?, segment.memory_bytes as usize);
         files.write_file(FileKind::Rows, schema, byte_count, |writer| {
-            let (vector_bytes, mut positions) = (4 * schema.dimension(), 0..);
-            decoder.visit_vector_pages(|page| {
-                let mut vectors = page.chunks(vector_bytes).zip(&mut positions);
-                vectors.try_for_each(|(vector, position)| {
-                    write_record(writer, files, position, vector)
-                })
-            })?;
+            let (stored_vectors, mut vector_layouts) =
+                (decoder.vector_columns().to_vec(), Vec::new());
+            for stored in &stored_vectors {
+                let mut positions = 0..;
+                let nulls = decoder.visit_vector_pages(stored, |page| {
+                    let mut vectors = page.chunks(4 * stored.dimension).zip(&mut positions);
+                    vectors.try_for_each(|(vector, position)| {
+                        write_record(writer, files, position, vector)
+                    })
+                })?;
+                vector_layouts.push(VectorLayout::new(
+                    stored.column,
+                    stored.dimension,
+                    nulls.as_ref(),
+                ));
+            }
             let batches = decoder
                 .read_other_columns(count_chunk_rows(segment.row_count as usize, byte_count))?;
             let types = create_record_types(RecordBatch::new_empty(batches.schema()).columns());
             let (converter, mut column_sizes) =
                 (create_converter(&types)?, vec![0; types.num_columns()]);
-            let id_column =
-                schema.id_column() - usize::from(schema.id_column() > schema.vector_column());
+            let id_column = schema.id_column()
+                - stored_vectors.partition_point(|stored| stored.column < schema.id_column());
             let (mut ids, mut record_offsets) = (Vec::new(), vec![0]);
             for batch in batches {
                 let batch = batch.map_err(Error::data_corrupted)?;
@@ -110,20 +136,28 @@ impl RowFile {
                     *size += array.to_data().get_slice_memory_size()?;
                 }
             }
-            column_sizes.insert(schema.vector_column(), ids.len() * vector_bytes);
-            Ok(Trailer { record_types: encode_batch(&types)?, column_sizes, ids, record_offsets })
+            for stored in stored_vectors {
+                column_sizes.insert(stored.column, ids.len() * 4 * stored.dimension);
+            }
+            Ok(Trailer {
+                record_types: encode_batch(&types)?,
+                column_sizes,
+                ids,
+                record_offsets,
+                vector_layouts,
+            })
         })
     }
 
     /// Returns `None` if the file is missing or unusable.
     pub fn open(files: &Arc<SegmentFiles>, schema: &Arc<TableSchema>) -> Option<Self> {
         files.read_file(FileKind::Rows, schema, |file, _, trailer: Trailer| {
-            let Trailer { record_types, column_sizes, mut ids, mut record_offsets } = trailer;
+            let Trailer { record_types, column_sizes, mut ids, mut record_offsets, vector_layouts } = trailer;
             ids.shrink_to_fit();
             record_offsets.shrink_to_fit();
-            Ok(Self {
-                records: RecordReader::new(file, files.clone(), Some(FileKind::Rows)),
-                schema: schema.clone(),
+            let records = Arc::new(RecordReader::new(file, files.clone(), Some(FileKind::Rows)));
+ let (vector_columns, record_start) = VectorRecords::open_all(&records, vector_layouts, ids.len());
+ Ok(Self { records, id_column: schema.id_column(), vector_columns, record_start,
                 converter: create_converter(&decode_batch(record_types.clone())?)?,
                 record_types,
                 ids: ids.into(),
@@ -143,7 +177,18 @@ impl RowFile {
     }
 
     pub fn id_column(&self) -> usize {
-        self.schema.id_column()
+        self.id_column
+    }
+
+    /// Returns the vectors of `column`, if that is a vector column of the file.
+    pub fn find_vectors(&self, column: usize) -> Option<&Arc<VectorRecords>> {
+        self.vector_columns.iter().find(|vectors| vectors.column == column)
+    }
+
+    /// Returns the index of `column` in a record, unless it is the ID or a vector column.
+    fn find_record_index(&self, column: usize) -> Option<usize> {
+        let search = self.vector_columns.binary_search_by_key(&column, |vectors| vectors.column);
+        search.err().filter(|_| column != self.id_column).map(|vector_count| column - vector_count)
     }
 
     /// Returns the size in memory of each of the segment's columns.
@@ -151,17 +196,17 @@ impl RowFile {
         &self.column_sizes
     }
 
-    /// Returns the size of the record at `position`, which has all columns but the vector.
+    /// Returns the size of the record at `position`, which has all columns but the vectors.
     pub fn measure_record(&self, position: usize) -> usize {
         measure_records(&[position as u32], &self.record_offsets)
     }
 
     /// Returns how many rows with `columns` to read at once.
     pub fn count_chunk_rows(&self, columns: &[usize]) -> usize {
-        let vector_column = self.schema.vector_column();
         let sizes = self.column_sizes.iter().enumerate();
-        let read =
-            sizes.filter(|&(column, _)| column != vector_column || columns.contains(&column));
+        let read = sizes.filter(|&(column, _)| {
+            self.find_vectors(column).is_none() || columns.contains(&column)
+        });
         count_chunk_rows(self.ids.len(), read.map(|(_, size)| size).sum())
     }
 
@@ -183,7 +228,9 @@ impl RowFile {
 
     /// Returns whether [`Self::read_from_files`] accepts this file of a table together with `other`.
     pub fn has_same_columns(&self, other: &Self) -> bool {
-        self.record_types == other.record_types
+        let [left, right] =
+            [self, other].map(|file| file.vector_columns.iter().map(|vectors| vectors.column));
+        self.record_types == other.record_types && left.eq(right)
     }
 
     /// Returns `columns`, which the segment must have, of the rows at `positions`.
@@ -193,10 +240,8 @@ impl RowFile {
 
     /// Like [`Self::read_rows`] for each of one or more files in turn, but builds each array once.
     pub fn read_from_files(reads: &[(&Self, &[u32])], columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        let Self { schema, converter, .. } = reads[0].0;
-        let (id_column, vector_column) = (schema.id_column(), schema.vector_column());
-        let needs_records =
-            columns.iter().any(|column| ![id_column, vector_column].contains(column));
+        let first = reads[0].0;
+        let needs_records = columns.iter().any(|&column| first.find_record_index(column).is_some());
         let mut ids = Vec::new();
         for &(file, positions) in reads {
             for &position in positions {
@@ -220,20 +265,20 @@ impl RowFile {
             let _memory = reserve_record_memory(record_bytes);
             let mut records = RowRecords::default();
             for &(file, positions) in reads {
-                let start = file.locate_vector(file.ids.len() as u32).start;
-                records.read_rows(&file.records, start, &file.record_offsets, positions)?;
+                records.read_rows(
+                    &file.records,
+                    file.record_start,
+                    &file.record_offsets,
+                    positions,
+                )?;
             }
-            decoded = records.decode_rows(converter)?;
+            decoded = records.decode_rows(&first.converter)?;
         }
         let ids: ArrayRef = Arc::new(Int64Array::from(ids));
-        let get_array = |&column: &usize| -> Result<ArrayRef> {
-            Ok(if column == id_column {
-                ids.clone()
-            } else if column == vector_column {
-                Self::read_vector_array(reads)?
-            } else {
-                decoded[column - usize::from(column > vector_column)].clone()
-            })
+        let get_array = |&column: &usize| match first.find_record_index(column) {
+            Some(index) => Ok(decoded[index].clone()),
+            None if column == first.id_column => Ok(ids.clone()),
+            None => Self::read_vector_array(reads, column),
         };
         columns.iter().map(get_array).collect()
     }
@@ -241,16 +286,16 @@ impl RowFile {
     /// Returns whole `columns`, which the segment must have.
     pub fn read_columns(&self, columns: &[usize]) -> Result<Vec<ArrayRef>> {
         let positions = Vec::from_iter(0..self.ids.len() as u32);
-        let special_columns = [self.schema.id_column(), self.schema.vector_column()];
+
         let mut others = columns.to_vec();
-        others.retain(|column| !special_columns.contains(column));
+        others.retain(|&column| self.find_record_index(column).is_some());
         let arrays = Self::read_in_chunks(&[(self, &positions)], &others)?;
         let get_array = |column: &usize| match others.iter().position(|other| other == column) {
             Some(index) => Ok(arrays[index].clone()),
             None if *column == self.id_column() => {
                 Ok(Arc::new(Int64Array::new(self.ids.clone(), None)) as ArrayRef)
             }
-            None => Self::read_vector_array(&[(self, &positions)]),
+            None => Self::read_vector_array(&[(self, &positions)], *column),
         };
         columns.iter().map(get_array).collect()
     }
@@ -267,39 +312,30 @@ impl RowFile {
         (0..columns.len()).map(concat_column).collect()
     }
 
-    fn read_vector_array(reads: &[(&Self, &[u32])]) -> Result<ArrayRef> {
-        let dimension = reads[0].0.schema.dimension();
+    fn read_vector_array(reads: &[(&Self, &[u32])], column: usize) -> Result<ArrayRef> {
+        let reads = Vec::from_iter(reads.iter().map(|&(file, positions)| {
+            (file.find_vectors(column).expect("the files have the same columns"), positions)
+        }));
+        let dimension = reads[0].0.dimension;
         let row_count: usize = reads.iter().map(|(_, positions)| positions.len()).sum();
         let mut components = vec![0.0; row_count * dimension];
         advise_huge_pages(&mut components);
         let mut start = 0;
-        for (file, positions) in reads {
-            file.read_vectors(positions, &mut components[start..])?;
+        for (vectors, positions) in &reads {
+            vectors.read_vectors(positions, &mut components[start..])?;
             start += positions.len() * dimension;
         }
-        let item = Field::new_list_field(DataType::Float32, true).into();
-        let components = Arc::new(Float32Array::from(components));
-        Ok(Arc::new(FixedSizeListArray::try_new(item, dimension as i32, components, None)?))
+        let nulls = reads.iter().any(|(vectors, _)| vectors.nulls.is_some()).then(|| {
+            NullBuffer::from_iter(reads.iter().flat_map(|(vectors, positions)| {
+                positions.iter().map(|&position| vectors.is_valid(position))
+            }))
+        });
+        Ok(create_vector_array(components.into(), dimension, nulls))
     }
 
-    fn locate_vector(&self, position: u32) -> Range<u64> {
-        let record_bytes = (4 * self.schema.dimension() + CHECKSUM_BYTES) as u64;
-        u64::from(position) * record_bytes..u64::from(position + 1) * record_bytes
-    }
-}
-
-impl VectorReader for RowFile {
-    fn has_failed(&self) -> bool {
+    /// Returns whether any read has failed.
+    pub fn has_failed(&self) -> bool {
         self.records.is_damaged()
-    }
-
-    fn read_vectors(&self, positions: &[u32], output: &mut [f32]) -> Result<()> {
-        let mut vectors = output.chunks_mut(self.schema.dimension());
-        let copy_vector = |record: &[u8]| {
-            let vector = vectors.next().expect("output has space for each position");
-            bytemuck::cast_slice_mut(vector).copy_from_slice(record);
-        };
-        self.records.read_records(positions, |position| self.locate_vector(position), copy_vector)
     }
 }
 
@@ -438,6 +474,7 @@ fn count_chunk_rows(row_count: usize, byte_count: usize) -> usize {
 mod tests {
     use arrow::array::UInt32Array;
     use arrow::compute::{concat_batches, take};
+    use arrow::datatypes::DataType;
     use arrow::json::ReaderBuilder;
     use pinrank_catalog::Catalog;
     use pinrank_core::Metric;

@@ -11,6 +11,7 @@ use pinrank_index::{ColumnCodes, SegmentIndex};
 use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 
+use super::column_index::ColumnIndex;
 use super::filter_columns::FilterColumn;
 use super::key_reader::KeyReader;
 use super::loaded_segment::LoadedSegment;
@@ -42,7 +43,7 @@ struct Version {
     last_use_time: Instant,
 }
 
-/// The encoded columns of one segment.
+/// The encoded columns of one segment, for one of its vector columns.
 #[derive(Default)]
 pub(crate) struct FilterCodes {
     versions: Mutex<Vec<Version>>,
@@ -253,6 +254,7 @@ impl EncodingPlan {
     pub fn encode_columns(
         self,
         segment: &Arc<LoadedSegment>,
+        codes: &FilterCodes,
         schema: &TableSchema,
         request: CodeRequest,
     ) -> Result<EncodedColumns> {
@@ -273,7 +275,7 @@ impl EncodingPlan {
         };
         let columns = planned().map(|(column, base)| encode_column(column, base));
         let columns = columns.collect::<Result<_>>()?;
-        segment.filter_codes.add_versions(request, &columns);
+        codes.add_versions(request, &columns);
         Ok(columns)
     }
 }
@@ -282,7 +284,14 @@ impl LoadedSegment {
     /// Encodes, without patches, the columns that the table's filters have used and those that they
     /// are likely to. Later, that may mean reading the whole row file. It blocks.
     pub fn encode_filter_columns(self: &Arc<Self>, schema: &TableSchema) -> Result<()> {
-        let (index, table_columns) = (self.get_index(), &self.usage.coded_columns);
+        let mut indexes =
+            self.indexes.iter().filter(|index| !schema.is_dropped(index.column.index));
+        indexes.try_for_each(|index| self.encode_in_order(schema, index))
+    }
+
+    fn encode_in_order(self: &Arc<Self>, schema: &TableSchema, order: &ColumnIndex) -> Result<()> {
+        let (index, codes) = (order.get_index(), &order.filter_codes);
+        let table_columns = &self.usage.coded_columns;
         let mut columns = table_columns.list_used_columns(schema);
         let used_count = columns.len();
         // Keys are read in batches of equal row counts, and one of those could exceed the memory limit.
@@ -293,8 +302,7 @@ impl LoadedSegment {
         }
         let request =
             CodeRequest { index: &index, patches: &PatchList::default(), columns: &columns };
-        let encoded =
-            self.filter_codes.plan_encoding(request).encode_columns(self, schema, request)?;
+        let encoded = codes.plan_encoding(request).encode_columns(self, codes, schema, request)?;
         let unused = columns.iter().zip(encoded).skip(used_count);
         let count_bytes = |encoded: EncodedColumn| {
             ColumnCodes::count_bytes([&*encoded.codes]) + encoded.lease.memory_bytes()
@@ -304,7 +312,7 @@ impl LoadedSegment {
         for (byte_count, column) in sizes.sorted_by_key(|&(byte_count, _)| byte_count) {
             total_bytes += byte_count;
             if total_bytes > MAX_SPECULATIVE_BYTES_PER_ROW * self.row_count() {
-                self.filter_codes.remove_column(column);
+                codes.remove_column(column);
             }
         }
         Ok(())

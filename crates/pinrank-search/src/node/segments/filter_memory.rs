@@ -70,8 +70,12 @@ impl SegmentCache {
         let evict_data = move || {
             let mut candidates = Vec::new();
             for segment in &segments {
-                let columns = segment.filter_codes.list_idle_times().into_iter();
-                candidates.extend(columns.map(|(column, time)| (time, segment, Some(column))));
+                for codes in segment.indexes.iter().map(|index| &index.filter_codes) {
+                    let columns = codes.list_idle_times().into_iter();
+                    candidates.extend(
+                        columns.map(|(column, time)| (time, segment, Some((codes, column)))),
+                    );
+                }
                 candidates.push((EVALUATOR_IDLE_TIME, segment, None));
             }
             candidates.sort_by_key(|&(idle_time, ..)| idle_time);
@@ -79,12 +83,13 @@ impl SegmentCache {
                 && let Some((_, segment, column)) = candidates.pop()
             {
                 let byte_count = segment.count_filter_bytes();
-                if byte_count <= segment.row_count() * FILTER_BYTES_PER_ROW {
+                if byte_count <= segment.row_count() * segment.indexes.len() * FILTER_BYTES_PER_ROW
+                {
                     continue;
                 }
                 match column {
-                    Some(column) => {
-                        segment.filter_codes.remove_column(&column);
+                    Some((codes, column)) => {
+                        codes.remove_column(&column);
                         column.mark_unused();
                     }
                     None => segment.clear_evaluator_data(),
@@ -110,7 +115,8 @@ impl LoadedSegment {
             SegmentRows::File(rows) => rows.count_filter_bytes(),
             SegmentRows::Memory(_) => 0,
         };
-        column_bytes + self.filter_cache.memory_bytes() + self.filter_codes.memory_bytes()
+        let code_sizes = self.indexes.iter().map(|index| index.filter_codes.memory_bytes());
+        column_bytes + self.filter_cache.memory_bytes() + code_sizes.sum::<usize>()
     }
 
     fn clear_evaluator_data(&self) {

@@ -230,7 +230,7 @@ impl SegmentLoader {
     /// Lists the query samples of all tables.
     pub fn list_query_samples(&self) -> Vec<Arc<QuerySample>> {
         let usages = Vec::from_iter(self.usages.lock().values().filter_map(Weak::upgrade));
-        usages.iter().map(|usage| usage.query_sample.clone()).collect()
+        usages.iter().flat_map(|usage| usage.query_samples.lock().clone().into_values()).collect()
     }
 
     fn get_usage(&self, table_id: TableId) -> Arc<TableUsage> {

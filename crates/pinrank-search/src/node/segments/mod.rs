@@ -2,6 +2,7 @@
 
 pub(crate) mod bounded_gather;
 pub(crate) mod cache;
+pub(crate) mod column_index;
 pub(crate) mod filter_codes;
 pub(crate) mod filter_columns;
 pub(crate) mod filter_memory;

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
+use pinrank_index::SegmentIndex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -50,7 +51,7 @@ impl OptimizerLimits {
     /// Returns whether the caller must optimize `segment`, and if so marks it as optimizing.
     fn claim_segment(&self, segment: &LoadedSegment) -> bool {
         Some(segment.count_vector_bytes()) <= self.max_vector_bytes
-            && segment.get_index().needs_optimization()
+            && segment.has_index(SegmentIndex::needs_optimization)
             && !segment.is_optimizing.send_replace(true)
     }
 }
@@ -107,8 +108,8 @@ impl SegmentCache {
         let claim_entry = |entry: &Entry| {
             let segment = entry.get_loaded().filter(|_| !entry.is_overflow())?;
             // An erasure waits for all indexes that were fitted to queries.
-            let is_needed =
-                state.owned.contains_key(&segment.id) || segment.get_index().is_fitted_to_queries();
+            let is_needed = state.owned.contains_key(&segment.id)
+                || segment.has_index(SegmentIndex::is_fitted_to_queries);
             (is_needed && self.loader.optimizer_limits.claim_segment(segment)).then(|| {
                 let weight = if entry.source.segment.is_full() { 1 } else { SMALL_REFIT_WEIGHT };
                 (Arc::downgrade(segment), weight)

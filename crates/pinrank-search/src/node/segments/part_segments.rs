@@ -27,7 +27,8 @@ pub(crate) struct PartSegments {
     pub patch_lists: Vec<PatchList>,
     /// Keeps the values of `patch_lists` loaded.
     pub patch_pins: Vec<PatchPin>,
-    pub shared_targets: Mutex<Option<Arc<SharedTargets>>>,
+    /// At most one for each vector column.
+    pub shared_targets: Mutex<Vec<Arc<SharedTargets>>>,
 }
 
 impl PartSegments {

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, NullArray, RecordBatch};
+use arrow::array::{
+    ArrayRef, BooleanArray, BooleanBufferBuilder, Int64Array, NullArray, RecordBatch,
+};
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -90,10 +92,15 @@ impl FileRows {
         .await
     }
 
-    /// Returns the smallest of `columns` that fit in memory together. The IDs are always there.
+    /// Returns the smallest of `columns` that fit in memory together. The IDs are always there, and so are
+    /// the nulls of vector columns.
     fn select_columns(&self, columns: &[usize]) -> Vec<usize> {
         let sizes = self.file.column_sizes();
-        let is_stored = |&column: &usize| column < sizes.len() && column != self.file.id_column();
+        let is_stored = |&column: &usize| {
+            column < sizes.len()
+                && column != self.file.id_column()
+                && self.file.find_vectors(column).is_none()
+        };
         let mut selected = Vec::from_iter(columns.iter().copied().filter(is_stored));
         selected.sort_by_key(|&column| sizes[column]);
         selected.truncate(self.count_fitting_columns(selected.iter().copied()));
@@ -121,6 +128,11 @@ impl FileRows {
         if column == self.file.id_column() {
             return Some(Arc::new(Int64Array::new(self.file.ids().clone(), None)));
         }
+        // A filter can test only whether a vector is null.
+        if let Some(vectors) = self.file.find_vectors(column) {
+            let values = BooleanBuffer::new_unset(self.file.ids().len());
+            return Some(Arc::new(BooleanArray::new(values, vectors.nulls.clone())));
+        }
         let mut columns = self.filter_columns.lock();
         let index = columns.iter().position(|&(other, _)| other == column)?;
         columns[..=index].rotate_right(1);
@@ -143,15 +155,18 @@ impl LoadedSegment {
             }
             SegmentRows::File(rows) => rows.file.column_sizes().to_vec(),
         };
-        let mut excluded = vec![schema.id_column(), schema.vector_column()];
-        excluded.extend(schema.blob_columns());
-        let coded = self.filter_codes.list_columns(schema);
+        let mut excluded =
+            [&[schema.id_column()], schema.blob_columns(), schema.dropped_columns()].concat();
+        excluded.extend(schema.list_vector_columns().map(|column| column.index));
+        let coded = self.get_column_index(schema.vector_column()).filter_codes.list_columns(schema);
         excluded.extend(coded.iter().map(|coded| coded.column.column_index()));
         let uncoded = (0..sizes.len()).filter(|column| !excluded.contains(column));
         let uncoded = uncoded.sorted_by_key(|&column| sizes[column]);
         // Those that filters have read come first, so that no other displaces them.
         let used = self.usage.filter_columns.lock().clone();
-        let used = used.into_iter().filter(|&column| column != schema.id_column());
+        let used = used
+            .into_iter()
+            .filter(|&column| column != schema.id_column() && !schema.is_vector_column(column));
         let mut free_bytes = MAX_FILTER_BYTES_PER_ROW * self.row_count();
         let columns = Vec::from_iter(used.chain(uncoded).unique().filter(|&column| {
             let byte_count = sizes.get(column).filter(|&&byte_count| byte_count <= free_bytes);

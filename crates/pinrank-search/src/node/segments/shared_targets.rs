@@ -3,20 +3,28 @@
 
 use std::sync::Arc;
 
+use arrow::buffer::BooleanBuffer;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pinrank_index::{ColumnCodes, Hit, ScanTarget};
+use pinrank_core::VectorColumn;
+use pinrank_index::{ColumnCodes, Hit, RowMask, ScanTarget};
 
 use super::filter_codes::EncodedColumns;
 use super::filter_columns::FilterColumn;
+use super::loaded_segment::LoadedSegment;
 use crate::node::filter::parser::ParsedFilter;
 
 /// It lives only as long as its [`PartSegments`](super::part_segments::PartSegments), so it has no limit.
 pub(crate) struct SharedTargets {
     /// The table's count of replaced indexes before `all` was created.
     pub replaced_index_count: u64,
+    pub vector_column: VectorColumn,
     /// The live rows of every segment.
     pub all: SelectedTargets,
+    /// The live rows without a vector, with the offset of each segment that has some.
+    pub missing_rows: Vec<(usize, RowMask)>,
+    /// The offsets of the segments without any vector. Their targets have the index of another column.
+    pub unindexed_offsets: Vec<u32>,
     codes: Mutex<Vec<Arc<PartCodes>>>,
     /// By the address of the filter, which the value keeps allocated.
     selections: Mutex<HashMap<usize, (Arc<ParsedFilter>, SelectedTargets)>>,
@@ -40,11 +48,40 @@ pub(crate) struct PartCodes {
 }
 
 impl SharedTargets {
-    pub fn new(replaced_index_count: u64, targets: Vec<ScanTarget>) -> Self {
+    /// `targets` has the live rows of each of `segments`.
+    pub fn new(
+        replaced_index_count: u64,
+        vector_column: VectorColumn,
+        segments: &[Arc<LoadedSegment>],
+        targets: Vec<ScanTarget>,
+    ) -> Self {
+        let (mut missing_rows, mut unindexed_offsets) = (Vec::new(), Vec::new());
+        for (offset, (segment, target)) in segments.iter().zip(&targets).enumerate() {
+            let index = segment.get_column_index(vector_column.index);
+            let null_rows = match index.column == vector_column {
+                true => index.null_rows.as_ref(),
+                false => {
+                    unindexed_offsets.push(offset as u32);
+                    Some(&RowMask::from_selection(&BooleanBuffer::new_set(segment.row_count())))
+                }
+            };
+            let missing =
+                null_rows.map(|rows| rows.intersect(target.live.as_deref().unwrap_or(rows)));
+            missing_rows
+                .extend(missing.filter(|rows| rows.row_count() > 0).map(|rows| (offset, rows)));
+        }
         let offsets = (0..targets.len() as u32).collect();
         let (codes, selections) = Default::default();
         let all = SelectedTargets { targets: targets.into(), offsets };
-        Self { replaced_index_count, all, codes, selections }
+        Self {
+            replaced_index_count,
+            vector_column,
+            all,
+            missing_rows,
+            unindexed_offsets,
+            codes,
+            selections,
+        }
     }
 
     pub fn find_codes(&self, columns: &[Arc<FilterColumn>]) -> Option<Arc<PartCodes>> {
@@ -79,6 +116,17 @@ impl SharedTargets {
 }
 
 impl SelectedTargets {
+    /// Returns these targets without the segments at the ascending `excluded_offsets`.
+    pub fn remove_segments(self, excluded_offsets: &[u32]) -> Self {
+        if excluded_offsets.is_empty() {
+            return self;
+        }
+        let pairs = self.targets.iter().cloned().zip(self.offsets.iter().copied());
+        let (targets, offsets): (Vec<_>, Vec<_>) =
+            pairs.filter(|(_, offset)| excluded_offsets.binary_search(offset).is_err()).unzip();
+        Self { targets: targets.into(), offsets: offsets.into() }
+    }
+
     /// Replaces the target index of each hit by the offset of its segment in the part.
     pub fn convert_hits(&self, hit_lists: &mut [Vec<Hit>]) {
         for hit in hit_lists.iter_mut().flatten() {

@@ -80,7 +80,7 @@ impl SearchService {
         if let Some(codes) = shared.find_codes(&columns) {
             return Ok(Some(codes));
         }
-        let encoded = self.get_codes(loaded, &columns, &shared.all.targets).await?;
+        let encoded = self.get_codes(loaded, &columns, shared).await?;
         Ok(encoded.map(|encoded| shared.insert_codes(columns, encoded)))
     }
 
@@ -91,10 +91,12 @@ impl SearchService {
         loaded: &Arc<PartSegments>,
         filter: &ParsedFilter,
     ) -> Result<Vec<Option<RoaringBitmap>>> {
+        let column = loaded.snapshot.schema.get_vector_column(None)?;
         // A column that no segment has encoded may have no codes, which costs a read to find out.
         let is_encoded = |keyed: &&KeyPredicate| {
             loaded.segments.iter().any(|segment| {
-                let encoded = segment.filter_codes.list_columns(&loaded.snapshot.schema);
+                let codes = &segment.get_column_index(column.index).filter_codes;
+                let encoded = codes.list_columns(&loaded.snapshot.schema);
                 keyed.columns().iter().all(|key| encoded.iter().any(|item| item.column == *key))
             })
         };
@@ -102,7 +104,7 @@ impl SearchService {
         let Some(keyed) = keyed.filter(is_encoded) else {
             return Ok(vec![None; loaded.segments.len()]);
         };
-        let shared = self.get_shared_targets(loaded).await?;
+        let shared = self.get_shared_targets(loaded, column).await?;
         let code_matches = self.create_code_matches(loaded, &shared, filter, keyed).await?;
         let list_matches = |(code_match, target): (CodeMatch, &ScanTarget)| {
             let mut positions = match code_match {
@@ -125,17 +127,20 @@ impl SearchService {
         &self,
         loaded: &Arc<PartSegments>,
         columns: &[Arc<FilterColumn>],
-        targets: &[ScanTarget],
+        shared: &SharedTargets,
     ) -> Result<Option<Vec<EncodedColumns>>> {
+        let (targets, vector_column) = (&*shared.all.targets, shared.vector_column.index);
         let (now, mut encodings) = (Instant::now(), Vec::new());
         let mut encoded = Vec::with_capacity(targets.len());
         for (offset, (segment, target)) in loaded.segments.iter().zip(targets).enumerate() {
             let patches = &loaded.patch_lists[offset];
             let request = CodeRequest { index: &target.index, patches, columns };
-            encoded.push(segment.filter_codes.find_columns(request, now).unwrap_or_else(|| {
+            let codes = &segment.get_column_index(vector_column).filter_codes;
+            encoded.push(codes.find_columns(request, now).unwrap_or_else(|| {
                 encodings.push(Box::pin(self.encode_columns(
                     loaded,
                     offset,
+                    vector_column,
                     &target.index,
                     columns,
                 )));
@@ -144,7 +149,10 @@ impl SearchService {
         }
         let count_new_values = || -> usize {
             (loaded.segments.iter())
-                .map(|item| item.filter_codes.count_missing_columns(columns) * item.row_count())
+                .map(|item| {
+                    item.get_column_index(vector_column).filter_codes.count_missing_columns(columns)
+                        * item.row_count()
+                })
                 .sum()
         };
         let is_large = !encodings.is_empty() && count_new_values() as u64 > MAX_INLINE_VALUE_COUNT;
@@ -161,17 +169,21 @@ impl SearchService {
         Ok(Some(encoded))
     }
 
-    /// Creates codes for the segment at `offset`. Requests share a long encoding, which ends even if
-    /// they do not wait for it.
+    /// Creates codes for `index`, that of `vector_column` in the segment at `offset`. Requests share a
+    /// long encoding, which ends even if they do not wait for it.
     pub async fn encode_columns(
         &self,
         loaded: &Arc<PartSegments>,
         offset: usize,
+        vector_column: usize,
         index: &Arc<SegmentIndex>,
         columns: &[Arc<FilterColumn>],
     ) -> Result<EncodedColumns> {
         let (segment, patches) = (&loaded.segments[offset], &loaded.patch_lists[offset]);
-        let (codes, request) = (&segment.filter_codes, CodeRequest { index, patches, columns });
+        let (codes, request) = (
+            &segment.get_column_index(vector_column).filter_codes,
+            CodeRequest { index, patches, columns },
+        );
         let is_short =
             |count: Option<u64>| count.is_some_and(|count| count <= MAX_INLINE_VALUE_COUNT);
         let mut plan = codes.plan_encoding(request);
@@ -188,13 +200,15 @@ impl SearchService {
         }
         if guards.is_none() && (plan.count_changed_rows(index) == Some(0) || !loaded.reads_files())
         {
-            return plan.encode_columns(segment, &loaded.snapshot.schema, request);
+            return plan.encode_columns(segment, codes, &loaded.snapshot.schema, request);
         }
         let (loaded, index, columns) = (loaded.clone(), index.clone(), columns.to_vec());
         run_blocking(move || {
             let (_guards, patches) = (guards, &loaded.patch_lists[offset]);
             let request = CodeRequest { index: &index, patches, columns: &columns };
-            plan.encode_columns(&loaded.segments[offset], &loaded.snapshot.schema, request)
+            let segment = &loaded.segments[offset];
+            let codes = &segment.get_column_index(vector_column).filter_codes;
+            plan.encode_columns(segment, codes, &loaded.snapshot.schema, request)
         })
         .await
     }

@@ -36,16 +36,20 @@ impl SearchService {
         let entries = (0..).zip(snapshot.segments.iter());
         for (segment_index, entry) in entries.filter(|(_, entry)| !entry.patches.is_empty()) {
             let Some(segment) = self.segments.find_segment(entry.segment.file.id) else { continue };
-            let (index, codes) = (segment.get_index(), &segment.filter_codes);
-            let columns = codes.list_columns(&snapshot.schema);
-            let request = CodeRequest { index: &index, patches: &entry.patches, columns: &columns };
-            if codes.plan_encoding(request).count_changed_rows(&index)
-                > Some(MAX_INLINE_VALUE_COUNT)
-            {
-                let mut loaded =
-                    PartSegments::new(snapshot.clone(), 0, vec![segment_index], vec![segment]);
-                self.load_patches(&mut loaded).await?;
-                self.encode_columns(&Arc::new(loaded), 0, &index, &columns).await?;
+            for order in &segment.indexes {
+                let (index, codes) = (order.get_index(), &order.filter_codes);
+                let columns = codes.list_columns(&snapshot.schema);
+                let request =
+                    CodeRequest { index: &index, patches: &entry.patches, columns: &columns };
+                if codes.plan_encoding(request).count_changed_rows(&index)
+                    > Some(MAX_INLINE_VALUE_COUNT)
+                {
+                    let (indexes, segments) = (vec![segment_index], vec![segment.clone()]);
+                    let mut loaded = PartSegments::new(snapshot.clone(), 0, indexes, segments);
+                    self.load_patches(&mut loaded).await?;
+                    self.encode_columns(&Arc::new(loaded), 0, order.column.index, &index, &columns)
+                        .await?;
+                }
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 pub(crate) mod code_filters;
 pub(crate) mod code_updater;
+pub(crate) mod missing_vectors;
 pub(crate) mod ownership;
 pub(crate) mod part;
 pub(crate) mod part_cache;

@@ -26,7 +26,11 @@ impl SearchService {
             let create_source = |(segment, shard)| TableSegment {
                 table_id,
                 schema: schema.clone(),
-                segment: SegmentRef { shard, ..segment },
+                segment: SegmentRef {
+                    shard,
+                    dropped_column_count: schema.dropped_columns().len() as u16,
+                    ..segment
+                },
             };
             service.clone().preload_segments(
                 segments.into_iter().zip(shards).map(create_source).collect(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use pinrank_core::Result;
+use pinrank_core::{Result, VectorColumn};
 use pinrank_index::ScanTarget;
 
 use super::SearchService;
@@ -22,12 +22,18 @@ impl SearchService {
         loaded: &Arc<PartSegments>,
         operation: &RankRows,
     ) -> Result<SelectedTargets> {
-        let shared = self.get_shared_targets(loaded).await?;
-        let Some(text) = &operation.filter else { return Ok(shared.all.clone()) };
-        let filter = &self.filter_parser.parse_filter(text, &loaded.snapshot.schema).await?;
+        let schema = &loaded.snapshot.schema;
+        let column = schema.get_vector_column(operation.vector_column)?;
+        let shared = self.get_shared_targets(loaded, column).await?;
+        let Some(text) = &operation.filter else {
+            self.check_missing_vectors(loaded, &shared, None, operation).await?;
+            return Ok(shared.all.clone().remove_segments(&shared.unindexed_offsets));
+        };
+        let filter = &self.filter_parser.parse_filter(text, schema).await?;
         if let Some(selected) = shared.find_selection(filter) {
             return Ok(selected);
         }
+        self.check_missing_vectors(loaded, &shared, Some(filter), operation).await?;
         let is_recurring = self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT);
         let code_matches = match &filter.keyed {
             Some(keyed) if self.should_use_codes(filter, is_recurring) => {
@@ -41,6 +47,7 @@ impl SearchService {
         for ((offset, target), code_match) in (0..).zip(&*shared.all.targets).zip(code_matches) {
             let code_filter = match code_match {
                 CodeMatch::NoRows => continue,
+                _ if shared.unindexed_offsets.binary_search(&offset).is_ok() => continue,
                 CodeMatch::Unknown => None,
                 CodeMatch::Rows(code_filter) => Some(code_filter),
             };
@@ -74,10 +81,15 @@ impl SearchService {
     }
 
     /// Filter codes follow only one row order at a time, so the result has the present indexes.
-    pub async fn get_shared_targets(&self, loaded: &PartSegments) -> Result<Arc<SharedTargets>> {
+    pub async fn get_shared_targets(
+        &self,
+        loaded: &PartSegments,
+        column: VectorColumn,
+    ) -> Result<Arc<SharedTargets>> {
         let replaced_index_count = (loaded.segments.first())
             .map_or(0, |segment| segment.usage.replaced_index_count.load(Ordering::Acquire));
-        if let Some(shared) = &*loaded.shared_targets.lock()
+        let has_column = |shared: &Arc<SharedTargets>| shared.vector_column == column;
+        if let Some(shared) = loaded.shared_targets.lock().iter().find(|&shared| has_column(shared))
             && shared.replaced_index_count == replaced_index_count
         {
             return Ok(shared.clone());
@@ -86,11 +98,16 @@ impl SearchService {
         for (segment, &index) in loaded.segments.iter().zip(&loaded.indexes) {
             let deleted = &loaded.snapshot.segments[index as usize].deleted;
             let live = self.live_masks.get_mask(segment, deleted).await?;
-            targets.push(ScanTarget { live, ..ScanTarget::new(segment.get_index()) });
+            let index = segment.get_column_index(column.index).get_index();
+            targets.push(ScanTarget { live, ..ScanTarget::new(index) });
         }
-        let shared = Arc::new(SharedTargets::new(replaced_index_count, targets));
+        let shared =
+            Arc::new(SharedTargets::new(replaced_index_count, column, &loaded.segments, targets));
+        let mut all_shared = loaded.shared_targets.lock();
         // It is freed after the lock is released.
-        let _previous = loaded.shared_targets.lock().replace(shared.clone());
+        let _previous = all_shared.extract_if(.., |shared| has_column(shared)).next();
+        all_shared.push(shared.clone());
+        drop(all_shared);
         Ok(shared)
     }
 

@@ -104,9 +104,10 @@ impl Cursor {
     }
 
     pub fn validate_vectors(schema: &TableSchema, request: &ReadRequest) -> Result<()> {
+        let column = schema.find_vector_column(request.vector_column.as_deref())?;
         for (index, vector) in request.vectors.iter().flatten().enumerate() {
-            schema
-                .validate_query(vector)
+            column
+                .validate_vector(vector)
                 .map_err(|error| error.with_context(format_args!("vectors[{index}]")))?;
         }
         Ok(())
@@ -134,9 +135,10 @@ impl Cursor {
         reservation: &Reservation,
     ) -> Result<Vec<RowAddress>> {
         let Some(ids) = &request.vector_ids else { return Ok(Vec::new()) };
-        let vector_bytes = ids.len() * snapshot.schema.dimension() * size_of::<f32>();
+        let column = snapshot.schema.find_vector_column(request.vector_column.as_deref())?;
+        let vector_bytes = ids.len() * column.dimension * size_of::<f32>();
         reservation.grow_to(Self::estimate_bytes(request) + REQUEST_COPY_COUNT * vector_bytes)?;
-        let (vectors, addresses) = read_vectors(search, snapshot, ids).await?;
+        let (vectors, addresses) = read_vectors(search, snapshot, column, ids).await?;
         (request.vectors, request.vector_ids) = (Some(vectors), None);
         Ok(addresses)
     }

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, VectorColumn};
 use pinrank_rpc::trace::continue_request;
 use pinrank_table::Snapshot;
 use tokio::time::sleep;
@@ -52,6 +52,7 @@ pub(super) struct RankedRows {
 struct Slices {
     search: SearchCluster,
     snapshot: Arc<Snapshot>,
+    vector_column: VectorColumn,
     /// The queries of the whole result that `vectors` holds. A partition omits the others.
     queries: Range<usize>,
     vectors: Vec<Vec<f32>>,
@@ -127,7 +128,9 @@ impl RankedRows {
     ) -> Result<Self> {
         let has_blobs =
             columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
-        let is_wide = has_blobs || columns.contains(&snapshot.schema.vector_column());
+        let is_wide =
+            has_blobs || columns.iter().any(|&column| snapshot.schema.is_vector_column(column));
+        let vector_column = snapshot.schema.find_vector_column(request.vector_column.as_deref())?;
         let (range, min_score) = (request.row_range(), request.min_score);
         let total_query_count = request.query_count().unwrap_or_default();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
@@ -160,6 +163,7 @@ impl RankedRows {
         let mut slices = Slices {
             search,
             snapshot,
+            vector_column,
             queries,
             vectors,
             k,
@@ -275,6 +279,7 @@ impl Slices {
         let queries = remaining.start..remaining.start + self.choose_slice_length(query_count);
         let request = RankRequest {
             snapshot: self.snapshot.clone(),
+            vector_column: self.vector_column,
             vectors: self.vectors[queries.start - self.queries.start..][..queries.len()].to_vec(),
             k: self.k,
             min_score: self.min_score,

@@ -1,10 +1,10 @@
 //! The order of results that are not ranked: lookups by ID, and scans.
 
-use arrow::array::AsArray;
+use arrow::array::{Array, AsArray};
 use arrow::datatypes::Float32Type;
 use foldhash::{HashMap, HashSet};
 use pinrank_core::api::{ReadRequest, RowSelector};
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, VectorColumn};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -50,10 +50,11 @@ impl SelectedRows {
     }
 }
 
-/// Returns the vectors and addresses of the rows `ids`, all of which must exist.
+/// Returns the vectors and addresses of the rows `ids`, all of which must have one in `column`.
 pub(super) async fn read_vectors(
     search: &SearchCluster,
     snapshot: &Snapshot,
+    column: VectorColumn,
     ids: &[i64],
 ) -> Result<(Vec<Vec<f32>>, Vec<RowAddress>)> {
     let addresses_by_id = locate_ids(search, snapshot, ids, None).await?;
@@ -63,9 +64,15 @@ pub(super) async fn read_vectors(
         })
     };
     let addresses: Vec<_> = ids.iter().map(get_address).collect::<Result<_>>()?;
-    let rows = search.take_rows(snapshot, &addresses, &[snapshot.schema.vector_column()]).await?;
+    let rows = search.take_rows(snapshot, &addresses, &[column.index]).await?;
+    if let Some(index) = (0..ids.len()).find(|&index| rows.column(0).is_null(index)) {
+        let (id, name) = (ids[index], snapshot.schema.get_column_name(column.index));
+        return Err(Error::invalid_argument(format!(
+            "vector_ids: row {id} has no vector in column '{name}'"
+        )));
+    }
     let components = rows.column(0).as_fixed_size_list().values().as_primitive::<Float32Type>();
-    let vectors = components.values().chunks(snapshot.schema.dimension()).map(Vec::from);
+    let vectors = components.values().chunks(column.dimension).map(Vec::from);
     Ok((vectors.collect(), addresses))
 }
 

@@ -140,8 +140,7 @@ impl Part {
                         Ok(Arc::new(SegmentIds::new(ids.iter().copied())))
                     })
                     .await?;
-                    let effect = match input.columns.len() == schema.stored_schema().fields().len()
-                    {
+                    let effect = match input.columns.len() == schema.list_columns().count() {
                         true => Effect::Delete,
                         false => replace(
                             input.columns.clone(),

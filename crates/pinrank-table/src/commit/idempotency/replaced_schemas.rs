@@ -1,5 +1,5 @@
-//! Keeps each schema from which a restore removed columns, for as long as the request records that
-//! precede the restore. The rows of a repeat have their fingerprint only in their original types.
+//! Keeps each schema that a commit did more than extend, for as long as the request records that
+//! precede that commit. The rows of a repeat have their fingerprint only in their original types.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 
 use super::fence::Refusal;
 use super::request_log::{Annotation, RequestKey};
-use crate::commit::validation::is_extension;
+
 use crate::{Snapshot, SnapshotSelector, TableSelector, Tables};
 
 /// A marker takes the place of a larger schema, so that the restore still fits into its transaction.
@@ -20,7 +20,7 @@ pub(in crate::commit) fn keep_replaced_schema(
     next_schema: &TableSchema,
     cluster_time_ms: u64,
 ) -> Option<Operation> {
-    if is_extension(next_schema, &head.schema) {
+    if next_schema.is_extension_of(&head.schema) {
         return None;
     }
     let mut annotation = Annotation::ReplacedSchema(head.schema.clone());

@@ -27,6 +27,7 @@ fn create_segment(schema: &Arc<TableSchema>, index: u8) -> TableSegment {
         row_count: 1,
         min_id: 0,
         max_id: 0,
+        dropped_column_count: 0,
         blob_bytes: 0,
         memory_bytes: SEGMENT_BYTES,
         shard: Default::default(),

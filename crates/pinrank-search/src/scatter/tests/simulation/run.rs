@@ -166,6 +166,7 @@ fn create_snapshot(row_count: u64, assignment: &Assignment, rng: &mut StdRng) ->
         row_count: SEGMENT_ROW_COUNT,
         min_id: 0,
         max_id: 0,
+        dropped_column_count: 0,
         blob_bytes: 0,
         memory_bytes: 0,
     };
@@ -229,6 +230,7 @@ pub async fn simulate_cluster(
         cluster.locate_shards().await;
     }
     let request = RankRequest {
+        vector_column: snapshot.schema.get_vector_column(None).unwrap(),
         snapshot: snapshot.clone(),
         vectors: vec![vec![1.0]],
         k: 50,

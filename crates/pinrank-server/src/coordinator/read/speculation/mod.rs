@@ -122,6 +122,7 @@ async fn prepare_search(
         None => (request.row_range().end as usize).div_ceil(k).clamp(1, vectors.len()),
     };
     let rank_request = RankRequest {
+        vector_column: snapshot.schema.find_vector_column(request.vector_column.as_deref())?,
         snapshot,
         vectors: vectors[..query_count].to_vec(),
         k,
