@@ -39,6 +39,22 @@ A former holder can have the only copy, and hands it over between two calls at m
 Deleting the rows does not end the problem: their segments still name the lost packs, so those stay live and `status` keeps failing. The command
 therefore rewrites those segments too.
 
+## Rows that an earlier version has
+
+The first `discard-lost` looked only at the latest version. If the lost file was the output of a compaction, it deleted rows whose inputs were still retained.
+
+| Option | Verdict |
+| --- | --- |
+| Put the inputs back automatically | Later deletes and patches name the lost segment's rows by position, and only that segment maps positions to IDs. A wrong guess would revive a row or a withdrawn right |
+| Tag the earlier version automatically | Every outage of a minute would leave a tag that blocks erasures |
+| **Refuse until that version has a tag** | Chosen. The tag loses nothing, so no option overrides the refusal |
+
+The check walks the retained log backwards, and compares the lost rows of each compaction's inputs and outputs. A restore could not simply be refused for any lost
+file: one disk usually takes a compaction's output and some older packs together, and the restore is then the remedy for the former. So it must reduce the number of lost rows.
+
+A test of the refusal for a silent search node once failed. It had killed that node between its first accepted connection and the registration of its new role.
+A node loads segments only after that registration, so it could have no copy, and the discard was right.
+
 ## Result
 
 That scenario without `--zone`, with 4M rows in 40 segments under load, and the 6 workers declared destroyed after 25 s:

@@ -66,6 +66,11 @@ impl Storage {
         map.groups.values().any(|group| is_stranded(&self.context, &map, group))
     }
 
+    /// Returns whether any file can be [`FileState::Lost`].
+    pub async fn has_destroyed_disks(&self) -> Result<bool> {
+        Ok(self.context.store.is_none() && !self.list_damaged_groups().await?.is_empty())
+    }
+
     /// Returns the groups with a destroyed member. No file of another group is [`FileState::Lost`].
     pub async fn list_damaged_groups(&self) -> Result<HashSet<GroupId>> {
         if self.context.store.is_some() {

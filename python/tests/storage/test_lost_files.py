@@ -41,9 +41,9 @@ class SplitCluster(Cluster):
     def connect_client(self, **options):
         return pinrank.connect(self.urls[0], self.token, **options)
 
-    def write_to_worker(self, index, write):
+    def write_to_worker(self, index, write, full_index=None):
         """Call `write` while only the worker at `index` takes new files."""
-        others = [other for other in range(1, len(self.nodes)) if other != index]
+        others = [other for other in range(1, len(self.nodes)) if other not in (index, full_index)]
         for other in others:
             self.kill_node(other)
         try:
@@ -191,3 +191,26 @@ def test_rows_of_a_lost_patch_do_not_return_to_their_older_values(cluster):
     assert table.list_lost_rows()[0]["ids"] == list(range(10, 20))
     cluster.discard_lost_rows(listing["row_count"])
     assert get_ids(read_rows(table)) == [*range(10), *range(20, 3000)]
+
+
+def test_rows_that_precede_a_lost_compaction_are_not_discarded(cluster):
+    table = cluster.write_to_worker(1, lambda: create_table(cluster.client, "photos", ROWS))
+    table.set_retention(versions=100)
+    version = table.delete([0]).version
+    cluster.kill_node(1)
+    cluster.nodes[1]["command"] += ["--disk-capacity=1KiB"]
+    cluster.start_node(1)
+    compacted_version = cluster.write_to_worker(2, lambda: table.compact(purge=True), full_index=1)
+    cluster.destroy_worker(2)
+    cluster.restart_search_node()
+    assert cluster.list_lost_rows(2)["row_count"] == 2999
+    with pytest.raises(pinrank.ConflictError, match=f"version {version} .* still has"):
+        table.discard_lost_rows(max_row_count=2999)
+
+    heading, variables = "Rows that an earlier version has", {"VERSION": str(version)}
+    run_runbook(cluster, "lost-files.md", heading, **variables)
+    assert table.discard_lost_rows(max_row_count=2999) == 2999
+    with pytest.raises(pinrank.ConflictError, match="2999 of its rows need files that were lost"):
+        table.restore_version(compacted_version)
+    run_runbook(cluster, "lost-files.md", heading, 1, **variables)
+    assert read_rows(table)["image"].to_pylist() == ROWS[1:]["image"].to_pylist()

@@ -130,7 +130,7 @@ impl RangeLeases {
 impl Tables {
     /// Registers `version` under this node's range lease. If the lease has passed `version`, it
     /// registers the lease's first version instead.
-    pub(super) async fn register_pin(
+    pub(crate) async fn register_pin(
         &self,
         table_id: TableId,
         version: u64,

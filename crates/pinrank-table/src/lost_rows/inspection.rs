@@ -7,11 +7,11 @@ use arrow::datatypes::Int64Type;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pinrank_core::api::LostRows;
-use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result};
+use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 use pinrank_storage::{FileState, Storage};
 use roaring::RoaringBitmap;
 
-use super::rescue::{get_pack_list_file, probe_search_nodes};
+use super::rescue::{get_pack_list_file, has_search_node_copy};
 use crate::segment::run_cpu_task;
 use crate::{
     RowAddress, Segment, SegmentEntry, SegmentRef, Snapshot, WriterContext, decode_handles,
@@ -53,20 +53,20 @@ pub(super) struct LossInspection<'a> {
     lost_files: HashSet<FileId>,
     pub is_key_lost: bool,
     pub is_index_lost: bool,
+    /// Whether a search node's copy replaces a lost segment or patch. It is initially true.
+    pub asks_search_nodes: bool,
 }
 
 impl<'a> LossInspection<'a> {
-    /// It covers the segments after `last_segment_id`.
+    /// It covers the segments whose ID `is_selected`.
     pub async fn start(
         context: &'a WriterContext,
         snapshot: &'a Snapshot,
-        last_segment_id: Option<FileId>,
+        is_selected: impl Fn(FileId) -> bool,
     ) -> Result<Self> {
         let damaged_groups = context.tables.storage().list_damaged_groups().await?;
         let mut entries = Vec::from_iter(snapshot.segments.iter().map(|entry| &**entry));
-        entries.retain(|entry| {
-            !damaged_groups.is_empty() && Some(entry.segment.file.id) > last_segment_id
-        });
+        entries.retain(|entry| !damaged_groups.is_empty() && is_selected(entry.segment.file.id));
         entries.sort_by_key(|entry| entry.segment.file.id);
         let files =
             entries.iter().flat_map(|entry| list_own_files(entry)).chain(snapshot.value_key);
@@ -84,6 +84,7 @@ impl<'a> LossInspection<'a> {
             lost_files,
             is_key_lost,
             is_index_lost,
+            asks_search_nodes: true,
         })
     }
 
@@ -109,14 +110,13 @@ impl<'a> LossInspection<'a> {
         let (is_segment_lost, live_positions) =
             (is_lost(&segment.file), entry.list_live_positions());
         if is_segment_lost || !patch_files.is_empty() {
-            match probe_search_nodes(self.context, self.snapshot, entry).await {
-                Ok(()) => patch_files.clear(),
-                Err(error) if error.code != ErrorCode::DataCorrupted => return Err(error),
-                Err(_) if is_segment_lost => {
-                    let (positions, ids, patch_files) = (live_positions, Vec::new(), Vec::new());
-                    return Ok(Some(SegmentLoss { segment, positions, ids, patch_files }));
-                }
-                Err(_) => {}
+            if self.asks_search_nodes
+                && has_search_node_copy(self.context, self.snapshot, entry).await?
+            {
+                patch_files.clear();
+            } else if is_segment_lost {
+                let (positions, ids, patch_files) = (live_positions, Vec::new(), Vec::new());
+                return Ok(Some(SegmentLoss { segment, positions, ids, patch_files }));
             }
         }
         let mut positions = RoaringBitmap::new();

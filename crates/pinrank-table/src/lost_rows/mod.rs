@@ -4,6 +4,7 @@
 //! deleted only by an admin's call.
 
 mod discard;
+mod earlier_versions;
 mod inspection;
 mod rescue;
 
@@ -39,7 +40,8 @@ impl TableWriter {
         let last_segment_id = page_token.map(parse_token).transpose()?;
         let pin = self.context.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
         let inspection =
-            LossInspection::start(&self.context, pin.snapshot(), last_segment_id).await?;
+            LossInspection::start(&self.context, pin.snapshot(), |id| Some(id) > last_segment_id)
+                .await?;
         let version = pin.snapshot().id.version;
         let mut page =
             LostRowList { version, row_count: 0, segments: vec![], next_page_token: None };
@@ -58,7 +60,8 @@ impl TableWriter {
     }
 
     /// Deletes the rows of [`Self::list_lost_rows`], and rewrites the segments that name a lost file.
-    /// Fails with `CONFLICT` rather than delete more than `max_row_count` rows.
+    /// Fails with `CONFLICT` rather than delete more than `max_row_count` rows, or a row that a
+    /// retained version without a tag still has.
     pub async fn discard_lost_rows(
         &self,
         table: TableSelector<'_>,
@@ -74,11 +77,12 @@ impl TableWriter {
         let mut row_count = 0;
         for _ in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-            let inspection = LossInspection::start(&self.context, pin.snapshot(), None).await?;
+            let inspection = LossInspection::start(&self.context, pin.snapshot(), |_| true).await?;
             let (mut discard, mut segment_ids) = (RowDiscard::default(), BTreeSet::new());
-            let mut losses = inspection.inspect_segments();
+            let (mut losses, mut shrunk_ids) = (inspection.inspect_segments(), BTreeSet::new());
             while let Some(loss) = losses.next().await.transpose()? {
                 segment_ids.insert(loss.segment.file.id);
+                shrunk_ids.extend((!loss.positions.is_empty()).then_some(loss.segment.file.id));
                 discard.add_loss(loss);
             }
             discard.discards_index = inspection.is_index_lost;
@@ -98,6 +102,7 @@ impl TableWriter {
                     table.name
                 )));
             }
+            Box::pin(self.check_earlier_versions(&pin, shrunk_ids)).await?;
             let commit = self.commit_mutation(table, Mutation::DiscardLostRows(discard)).await?;
             row_count += commit.row_count;
             tracing::warn!(table.name, commit.version, commit.row_count, "deleted lost rows");

@@ -38,22 +38,21 @@ pub(super) fn get_pack_list_file(segment: &SegmentRef) -> Option<FileRef> {
     (segment.blob_bytes > 0).then(|| segment.pack_list.unwrap_or(segment.file))
 }
 
-/// Succeeds if a search node has the rows of `entry`, with their patches. Fails with
-/// `DATA_CORRUPTED` only if all search nodes answer, because a silent one may have the last copy.
-pub(super) async fn probe_search_nodes(
+/// Returns whether a search node has the rows of `entry`, with their patches. It returns false only
+/// if all search nodes answer, because a silent one may have the last copy.
+pub(super) async fn has_search_node_copy(
     context: &WriterContext,
     snapshot: &Snapshot,
     entry: &SegmentEntry,
-) -> Result<()> {
-    match take_first_row(context, snapshot, entry).await {
-        Err(error) if error.code == ErrorCode::DataCorrupted => {
-            check_search_nodes_answer(context).await?;
-            take_first_row(context, snapshot, entry).await
-        }
-        outcome => outcome,
+) -> Result<bool> {
+    if can_take_first_row(context, snapshot, entry).await? {
+        return Ok(true);
     }
+    check_search_nodes_answer(context).await?;
+    can_take_first_row(context, snapshot, entry).await
 }
 
+/// A node registers its roles before it loads a segment, so the registry has every possible holder.
 async fn check_search_nodes_answer(context: &WriterContext) -> Result<()> {
     let entries = context.tables.catalog().list(NODE_PREFIX).await?.entries;
     let nodes: Vec<NodeInfo> = entries.iter().map(KeyValue::decode).collect::<Result<_>>()?;
@@ -73,15 +72,18 @@ async fn check_search_nodes_answer(context: &WriterContext) -> Result<()> {
     try_join_all(checks).await.map(drop)
 }
 
-async fn take_first_row(
+async fn can_take_first_row(
     context: &WriterContext,
     snapshot: &Snapshot,
     entry: &SegmentEntry,
-) -> Result<()> {
+) -> Result<bool> {
     let position = entry.list_live_positions().min().unwrap_or(0);
     let address = RowAddress { segment: entry.segment.file.id, position };
     let columns = Vec::from_iter(0..snapshot.schema.stored_schema().fields().len());
-    context.row_source.take_rows(snapshot, &[address], &columns).await.map(drop)
+    match context.row_source.take_rows(snapshot, &[address], &columns).await {
+        Err(error) if error.code == ErrorCode::DataCorrupted => Ok(false),
+        outcome => outcome.map(|_| true),
+    }
 }
 
 /// Returns the packs that `batches`, which are rows of `segments`, may reference. The workers

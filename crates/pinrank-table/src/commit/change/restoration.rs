@@ -39,6 +39,7 @@ impl Restoration {
                 source.id.version
             )));
         }
+        Box::pin(writer.check_restorable(source, head)).await?;
         let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
         let mut ids = Arc::default();
         if head.blocklist.last_version > source.id.version {
