@@ -5,6 +5,7 @@
 mod dataset;
 mod driver;
 mod new_filters;
+mod open_loop;
 mod roofline;
 mod traffic;
 mod workload;
@@ -35,6 +36,9 @@ struct Options {
     /// Spread each call's queries over one cycle of the segments, on one thread, as on a loaded node.
     #[arg(long, conflicts_with = "threads")]
     staggered: bool,
+    /// Instead of calls, send this many single queries a second at random times, and print their latencies.
+    #[arg(long, conflicts_with_all = ["staggered", "lockstep"])]
+    rate: Option<f64>,
     /// The minimum measuring time for each workload.
     #[arg(long, default_value_t = 1.0)]
     seconds: f64,
@@ -65,6 +69,11 @@ fn main() -> Result<()> {
         return run_requested_calls(create_driver, &dataset, &options.workloads);
     }
     println!("kernel {}, {thread_count} threads", Kernel::get_default());
+    if let Some(rate) = options.rate {
+        let duration = Duration::from_secs_f64(options.seconds);
+        let scanner = Scanner::new(thread_count);
+        return print_latencies(&scanner, &dataset, &options.workloads, (rate, duration));
+    }
     roofline::print_limits(thread_count, &dataset);
     println!("{:<25}ms/call G pairs/s/core    (worst-best)   refined  rescored  retries", "");
     let attributes = Default::default();
@@ -97,6 +106,29 @@ fn run_requested_calls(
         let (seconds, mut hasher) = (time.as_secs_f64(), DefaultHasher::new());
         results.iter().flatten().for_each(|hit| (hit.id, hit.score.to_bits()).hash(&mut hasher));
         println!("{seconds} {}", hasher.finish());
+    }
+    Ok(())
+}
+
+fn print_latencies(
+    scanner: &Scanner,
+    dataset: &Dataset,
+    workloads: &[Workload],
+    (rate, duration): (f64, Duration),
+) -> Result<()> {
+    println!("{:<22}    p50 ms    p90 ms    p99 ms    max ms", "");
+    let attributes = Default::default();
+    for workload in workloads {
+        let queries = workload.create_queries(dataset, &attributes);
+        check_first_query(&queries, workload.query_count)?;
+        let queries = queries.iter_calls(1).flatten();
+        let latencies = open_loop::measure_latencies(scanner, queries, rate, duration);
+        print!("{:<22}", workload.name);
+        for percentile in [50, 90, 99, 100] {
+            let latency = latencies[(latencies.len() - 1) * percentile / 100];
+            print!("{:>10.2}", latency.as_secs_f64() * 1e3);
+        }
+        println!();
     }
     Ok(())
 }
