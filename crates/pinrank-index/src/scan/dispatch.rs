@@ -3,17 +3,17 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon::ThreadPool;
 
 use super::collector::Mode;
-use super::queue::{ScanQueue, Task};
+use super::queue::{ScanExit, ScanQueue, Task};
 use super::request::{PendingHits, QueryGroup, Request, ScanPriority};
 use super::sample::Sample;
-use super::shared_scan::SharedScan;
+use super::shared_scan::{Participants, SharedScan};
 use super::worker::ThreadState;
 use super::{MAX_SCAN_QUERIES, ScanReport, metrics};
 use crate::{Kernel, ScanQuery};
@@ -28,6 +28,8 @@ pub struct Dispatcher {
     /// Without it, tasks run only in [`Self::run_next_task`].
     pool: Option<ThreadPool>,
     state: Mutex<State>,
+    /// Ends the wait of the watchdog thread.
+    watchdog_signal: Condvar,
     /// Indexed by priority: the remaining cost of the requests.
     backlogs: [Arc<AtomicU64>; 2],
     is_stopped: AtomicBool,
@@ -41,6 +43,8 @@ struct State {
     active_thread_count: usize,
     /// Those of them that have yet to take their first task.
     waking_thread_count: usize,
+    /// Whether an inactive thread waits for the deadline of a running scan.
+    has_watchdog: bool,
 }
 
 impl Dispatcher {
@@ -49,8 +53,9 @@ impl Dispatcher {
         pool: Option<ThreadPool>,
         observer: impl Fn(ScanReport) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (state, backlogs, is_stopped) = Default::default();
-        Arc::new(Self { kernel, pool, state, backlogs, is_stopped, observer: Box::new(observer) })
+        let (state, watchdog_signal, backlogs, is_stopped) = Default::default();
+        let observer = Box::new(observer);
+        Arc::new(Self { kernel, pool, state, watchdog_signal, backlogs, is_stopped, observer })
     }
 
     pub fn push_request(&self, queries: Vec<ScanQuery>, priority: ScanPriority) -> PendingHits {
@@ -95,7 +100,7 @@ impl Dispatcher {
 
     /// Runs one task on the calling thread, and returns whether there was one.
     pub fn run_next_task(self: &Arc<Self>, thread_state: &mut ThreadState) -> bool {
-        let task = self.state.lock().queue.take_task();
+        let task = self.state.lock().queue.take_task(Instant::now());
         task.map(|task| self.run_task(task, thread_state)).is_some()
     }
 
@@ -131,7 +136,11 @@ impl Dispatcher {
         let count = task_count.saturating_sub(state.waking_thread_count).min(idle_count);
         state.active_thread_count += count;
         state.waking_thread_count += count;
+        let needs_watchdog_thread = state.active_thread_count == self.count_threads();
         drop(state);
+        if needs_watchdog_thread {
+            self.watchdog_signal.notify_one();
+        }
         (0..count).for_each(|_| self.clone().spawn_task(None));
     }
 
@@ -142,16 +151,34 @@ impl Dispatcher {
         self.pool.as_ref().expect("only a pool has threads to wake").spawn(move || {
             let mut state = dispatcher.state.lock();
             state.waking_thread_count -= usize::from(thread_state.is_none());
-            let is_stopped = dispatcher.is_stopped.load(Ordering::Relaxed);
-            let Some(task) = (!is_stopped).then(|| state.queue.take_task()).flatten() else {
-                state.active_thread_count -= 1;
-                return;
-            };
+            let Some(task) = dispatcher.wait_for_task(&mut state) else { return };
             dispatcher.unlock_and_wake(state);
             let mut thread_state = thread_state.unwrap_or_default();
             dispatcher.run_task(task, &mut thread_state);
             dispatcher.spawn_task(Some(thread_state));
         });
+    }
+
+    /// Returns the next task of an active thread, or makes it inactive. The first thread without one
+    /// stays as the watchdog of the running scans, which may stall while no request arrives.
+    fn wait_for_task(&self, state: &mut MutexGuard<State>) -> Option<Task> {
+        loop {
+            let is_stopped = self.is_stopped.load(Ordering::Relaxed);
+            if !is_stopped && let Some(task) = state.queue.take_task(Instant::now()) {
+                return Some(task);
+            }
+            state.active_thread_count -= 1;
+            let deadline =
+                state.queue.get_next_deadline().filter(|_| !is_stopped && !state.has_watchdog)?;
+            state.has_watchdog = true;
+            self.watchdog_signal.wait_until(state, deadline);
+            state.has_watchdog = false;
+            // A spawned task needs this thread.
+            if state.active_thread_count == self.count_threads() {
+                return None;
+            }
+            state.active_thread_count += 1;
+        }
     }
 
     /// A panic fails the requests of `task`, and no others.
@@ -164,57 +191,52 @@ impl Dispatcher {
                 }
                 return;
             }
+            Task::Sample(group, ..) if group.request.is_abandoned() => return,
             Task::Sample(group, offsets, sample) => self
-                .start_scan(vec![group.request.clone()], || {
-                    SharedScan::for_sample(self.kernel, group, offsets, sample)
-                }),
+                .start_scan(group.request.priority, Participants::Sample(group, offsets, sample)),
             Task::Segment(priority, mut waiters) => {
                 waiters.retain(|waiter| !waiter.group.request.is_abandoned());
-                let requests = waiters.iter().map(|waiter| waiter.group.request.clone()).collect();
-                self.start_scan(requests, || {
-                    SharedScan::for_segment(self.kernel, priority, waiters)
-                })
+                if waiters.is_empty() {
+                    return;
+                }
+                self.start_scan(priority, Participants::Segment(waiters))
             }
-            Task::Join(scan) => Some(scan),
+            Task::Join(scan) => scan,
         };
-        let Some(scan) = scan else { return };
         let may_continue = |cost| {
             !self.is_stopped.load(Ordering::Relaxed)
                 && (scan.priority == ScanPriority::Interactive
                     || !scan.is_abandoned() && self.state.lock().queue.charge_batch_cost(cost))
         };
-        if catch_panic(|| scan.scan_blocks(self.kernel, thread_state, &may_continue)).is_none() {
+        let run_scan = || {
+            if scan.plan_passes(self.kernel) {
+                self.wake_threads();
+            }
+            scan.scan_blocks(self.kernel, thread_state, &may_continue);
+        };
+        if catch_panic(run_scan).is_none() {
             scan.iter_requests().for_each(Request::fail);
             *thread_state = ThreadState::default();
         }
-        scan.add_busy_time(start_time.elapsed());
-        if self.state.lock().queue.leave_scan(&scan) {
-            self.complete_scan(&scan);
+        let busy_time = start_time.elapsed();
+        let exit = self.state.lock().queue.leave_scan(&scan, busy_time);
+        match exit {
+            ScanExit::BeforeEnd => {}
+            ScanExit::End(total_time) => self.complete_scan(&scan, total_time),
+            ScanExit::AfterEnd => (self.observer)(ScanReport { busy_time, ..Default::default() }),
         }
     }
 
-    /// Plans a scan for `requests`, unless all are abandoned, and lets other threads join it.
-    fn start_scan(
-        self: &Arc<Self>,
-        requests: Vec<Arc<Request>>,
-        plan_scan: impl FnOnce() -> SharedScan,
-    ) -> Option<Arc<SharedScan>> {
-        if requests.iter().all(|request| request.is_abandoned()) {
-            return None;
-        }
-        let Some(scan) = catch_panic(plan_scan).map(Arc::new) else {
-            requests.iter().for_each(|request| request.fail());
-            return None;
-        };
-        let mut state = self.state.lock();
-        state.queue.push_scan(scan.clone());
-        self.unlock_and_wake(state);
-        Some(scan)
+    /// Lets other threads join a new scan, even before it has a plan.
+    fn start_scan(&self, priority: ScanPriority, participants: Participants) -> Arc<SharedScan> {
+        let scan = Arc::new(SharedScan::new(priority, participants));
+        self.state.lock().queue.push_scan(scan.clone());
+        scan
     }
 
-    fn complete_scan(&self, scan: &SharedScan) {
+    fn complete_scan(&self, scan: &SharedScan, busy_time: Duration) {
         let (successors, report) = scan.complete();
-        (self.observer)(report);
+        (self.observer)(ScanReport { busy_time, ..report });
         if let Some(group) = successors.sampled_group {
             self.state.lock().queue.push_group(&group);
         }

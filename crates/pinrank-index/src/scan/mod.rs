@@ -1,6 +1,7 @@
 //! Ranks queries in a continuous scan: guess a threshold, scan each segment, rescore, verify.
 
 mod block;
+mod claims;
 pub(crate) mod clusters;
 mod collector;
 pub(crate) mod cost;

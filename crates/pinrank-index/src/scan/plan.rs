@@ -2,13 +2,15 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use super::MAX_BLOCK_TILES;
+use super::claims::BlockClaims;
 use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::EncodedQueries;
@@ -88,7 +90,7 @@ pub struct Pass {
     pub bypass: GroupSplit,
     /// The estimated fraction of the segment's rows that the pass reads.
     density: f64,
-    next_slot: AtomicUsize,
+    pub claims: BlockClaims,
     /// Set only while the pass is under way, so memory does not grow with the number of passes.
     encoded_queries: Mutex<Option<Arc<EncodedQueries>>>,
 }
@@ -96,7 +98,7 @@ pub struct Pass {
 impl Pass {
     fn new(access: Access, groups: Vec<MaskGroup>) -> Self {
         let (index, density) = (&groups[0].get_target().index, groups[0].density);
-        let member_count = count_members(&groups);
+        let (member_count, row_count) = (count_members(&groups), index.row_count());
         let (prefilter, density) = match access {
             Access::Sequential => {
                 let can_pay = |prefilter: &Arc<Prefilter>| {
@@ -117,19 +119,17 @@ impl Pass {
             groups,
             member_count,
             density,
-            next_slot: AtomicUsize::new(0),
+            claims: BlockClaims::new(row_count),
             encoded_queries: Mutex::new(None),
         }
     }
 
     pub fn has_unclaimed_rows(&self) -> bool {
-        self.next_slot.load(Ordering::Relaxed) < self.codes.row_count()
+        self.claims.count_unclaimed_slots() > 0
     }
 
     pub fn estimate_unclaimed_pairs(&self) -> usize {
-        let row_count =
-            self.codes.row_count().saturating_sub(self.next_slot.load(Ordering::Relaxed));
-        (self.density * (row_count * self.member_count) as f64) as usize
+        (self.density * (self.claims.count_unclaimed_slots() * self.member_count) as f64) as usize
     }
 
     /// Returns about how many rows the member with the weakest threshold has scanned.
@@ -155,28 +155,28 @@ impl Pass {
     }
 
     /// Claims the next tile-aligned slots, of which the pass reads about `tile_count` tiles.
-    pub fn claim_range(&self, tile_count: usize) -> Option<Range<usize>> {
+    pub fn claim_range(&self, tile_count: usize, timeout: Duration) -> Option<Range<usize>> {
         let row_count = self.codes.row_count();
         let length = ((tile_count as f64 / self.density) as usize).min(row_count) * TILE_ROWS;
-        let advance = |start| (start < row_count).then_some(start + length);
-        let start =
-            self.next_slot.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()?;
-        Some(start..row_count.min(start + length))
+        self.claims.claim_block(length, timeout)
     }
 
-    /// Returns the encoded queries, which all threads share until [`Self::release_queries`].
+    /// Returns the encoded queries, which all threads share until [`Self::release_queries`]. Several
+    /// threads may encode them, with equal results, because none may wait for another.
     pub fn encode_queries(&self, kernel: Kernel, collectors: &[&Collector]) -> Arc<EncodedQueries> {
-        let encode = || {
-            Arc::new(kernel.vectorize(
-                #[inline(always)]
-                |kernel| EncodedQueries::new(kernel, self, collectors),
-            ))
-        };
-        self.encoded_queries.lock().get_or_insert_with(encode).clone()
+        if let Some(queries) = self.encoded_queries.lock().clone() {
+            return queries;
+        }
+        let queries = Arc::new(kernel.vectorize(
+            #[inline(always)]
+            |kernel| EncodedQueries::new(kernel, self, collectors),
+        ));
+        self.encoded_queries.lock().get_or_insert_with(|| queries.clone());
+        queries
     }
 
     pub fn release_queries(&self) {
-        *self.encoded_queries.lock() = None;
+        let _queries = self.encoded_queries.lock().take();
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! Each segment lists the queries that have yet to scan it. A thread takes the segment that has waited
 //! longest, and scans it once for all of them. So under load the threads cycle through the segments,
-//! a query joins at any point, and it ends one cycle later.
+//! a query joins at any point, and it ends one cycle later. It first joins any scan that is late,
+//! because each scan is the last one of some query.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
@@ -28,6 +30,9 @@ const MIN_EFFICIENT_BATCH_QUERIES: usize = 48;
 /// A batch request of fewer queries does not wait for larger ones. The first slice of a batch is the
 /// smallest, so batches that start together all get their first rows early.
 const MIN_LARGE_REQUEST_QUERIES: usize = 16;
+/// An interactive scan of this age gets another thread for each this many unclaimed row-query pairs.
+const MIN_LATE_SCAN_AGE: Duration = Duration::from_micros(1000);
+const LATE_PAIRS_PER_THREAD: usize = 1 << 19;
 
 /// One step of a thread.
 pub enum Task {
@@ -39,6 +44,14 @@ pub enum Task {
     Join(Arc<SharedScan>),
     /// Computes the hits of the query at this offset, which has scanned all its segments.
     Rescore(Arc<QueryGroup>, usize),
+}
+
+/// When a thread has left a scan.
+pub enum ScanExit {
+    BeforeEnd,
+    /// It must complete the scan, whose threads have taken this time.
+    End(Duration),
+    AfterEnd,
 }
 
 /// The queries that have yet to scan one segment, each list in the order of arrival.
@@ -59,7 +72,7 @@ struct PriorityQueue {
     samples: VecDeque<Task>,
     /// The addresses of the indexes that have waiters, by the sequence number of their wait.
     segments: BTreeMap<u64, usize>,
-    /// The started scans that may have unclaimed rows.
+    /// The started scans that are not complete, the oldest first.
     scans: Vec<ScanEntry>,
 }
 
@@ -67,6 +80,10 @@ struct ScanEntry {
     scan: Arc<SharedScan>,
     /// Zero while the scan is paused.
     thread_count: usize,
+    /// The time of the threads that have left it.
+    busy_time: Duration,
+    /// No thread joins it as a stalled scan before this time.
+    retry_time: Instant,
 }
 
 #[derive(Default)]
@@ -122,21 +139,28 @@ impl ScanQueue {
 
     /// Lets other threads join `scan`, in which the calling thread takes part.
     pub fn push_scan(&mut self, scan: Arc<SharedScan>) {
-        self.queues[scan.priority as usize].scans.push(ScanEntry { scan, thread_count: 1 });
+        let (scans, retry_time) = (&mut self.queues[scan.priority as usize].scans, scan.start_time);
+        scans.push(ScanEntry { scan, thread_count: 1, busy_time: Duration::ZERO, retry_time });
     }
 
-    /// Ends the calling thread's part in `scan`, and returns whether that completes it.
-    pub fn leave_scan(&mut self, scan: &Arc<SharedScan>) -> bool {
+    /// Ends the calling thread's part in `scan`, which took `busy_time`.
+    pub fn leave_scan(&mut self, scan: &Arc<SharedScan>, busy_time: Duration) -> ScanExit {
         let scans = &mut self.queues[scan.priority as usize].scans;
-        let index = scans.iter().position(|entry| Arc::ptr_eq(&entry.scan, scan));
-        let index = index.expect("a scan is listed until its last thread has left");
-        scans[index].thread_count -= 1;
-        let is_complete =
-            scans[index].thread_count == 0 && (!scan.has_unclaimed_rows() || scan.is_abandoned());
-        if is_complete {
-            scans.remove(index);
+        let Some(index) = scans.iter().position(|entry| Arc::ptr_eq(&entry.scan, scan)) else {
+            return ScanExit::AfterEnd;
+        };
+        let entry = &mut scans[index];
+        entry.thread_count -= 1;
+        entry.busy_time += busy_time;
+        match scan.is_complete() || entry.thread_count == 0 && scan.is_abandoned() {
+            true => ScanExit::End(scans.remove(index).busy_time),
+            false => ScanExit::BeforeEnd,
         }
-        is_complete
+    }
+
+    /// Returns when a thread should next look for a stalled scan, if any can stall.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.queues[Interactive as usize].scans.iter().map(ScanEntry::get_deadline).min()
     }
 
     /// Returns whether a batch task may start or continue, and if so charges `cost` to its share.
@@ -161,17 +185,18 @@ impl ScanQueue {
     }
 
     /// Removes the next task. It returns `None` only if no thread could do anything.
-    pub fn take_task(&mut self) -> Option<Task> {
+    pub fn take_task(&mut self, now: Instant) -> Option<Task> {
         // A later segment may still share a scan with the interactive queries that wait for it.
         let first_interactive = self.queues[Interactive as usize].segments.first_key_value();
         let sequence_limit = first_interactive.map_or(u64::MAX, |(&number, _)| number);
         if self.is_batch_due()
-            && let Some(task) = self.take_waiting_task(Batch, sequence_limit)
+            && let Some(task) = self.take_waiting_task(Batch, sequence_limit, now)
         {
             return Some(task);
         }
         [Interactive, Batch].into_iter().find_map(|priority| {
-            self.take_waiting_task(priority, u64::MAX).or_else(|| self.join_scan(priority, false))
+            self.take_waiting_task(priority, u64::MAX, now)
+                .or_else(|| self.join_scan(priority, false))
         })
     }
 
@@ -192,7 +217,12 @@ impl ScanQueue {
     }
 
     /// Takes the work that is closest to a result, but no segment from `sequence_limit` on.
-    fn take_waiting_task(&mut self, priority: ScanPriority, sequence_limit: u64) -> Option<Task> {
+    fn take_waiting_task(
+        &mut self,
+        priority: ScanPriority,
+        sequence_limit: u64,
+        now: Instant,
+    ) -> Option<Task> {
         if let Some(task) = self.queues[priority as usize].rescorings.pop_front() {
             if let Task::Rescore(group, offset) = &task {
                 match priority {
@@ -202,13 +232,32 @@ impl ScanQueue {
             }
             return Some(task);
         }
-        let paused_scan = self.join_scan(priority, true);
+        let started_scan = match priority {
+            Interactive => self.join_late_scan(now),
+            Batch => self.join_scan(Batch, true),
+        };
         let queue = &mut self.queues[priority as usize];
-        if let Some(task) = paused_scan.or_else(|| queue.samples.pop_front()) {
+        if let Some(task) = started_scan.or_else(|| queue.samples.pop_front()) {
             return Some(task);
         }
         let (_, &address) = queue.segments.range(..sequence_limit).next()?;
         Some(self.take_segment(address))
+    }
+
+    /// Joins the oldest interactive scan that has stalled, or that has too much work left for its age.
+    fn join_late_scan(&mut self, now: Instant) -> Option<Task> {
+        let entry = self.queues[Interactive as usize].scans.iter_mut().find_map(|entry| {
+            let age = now.saturating_duration_since(entry.scan.start_time);
+            if now >= entry.get_deadline() {
+                // No thread can repeat a flush, so the attempts back off.
+                entry.retry_time = now + age / 4;
+                return Some(entry);
+            }
+            let min_pair_count = LATE_PAIRS_PER_THREAD * entry.thread_count;
+            (age >= MIN_LATE_SCAN_AGE && entry.scan.estimate_unclaimed_pairs() >= min_pair_count)
+                .then_some(entry)
+        });
+        entry.map(ScanEntry::add_thread)
     }
 
     /// Joins the oldest paused scan, or else the one that could use the most further threads.
@@ -221,8 +270,7 @@ impl ScanQueue {
                 counts.filter(|&(count, _)| count > 0).max_by_key(|&(count, _)| count)?.1
             }
         };
-        entry.thread_count += 1;
-        Some(Task::Join(entry.scan.clone()))
+        Some(entry.add_thread())
     }
 
     /// Takes the waiters of a segment that one scan has room for. The others wait for another cycle.
@@ -256,6 +304,15 @@ impl ScanQueue {
 }
 
 impl ScanEntry {
+    fn add_thread(&mut self) -> Task {
+        self.thread_count += 1;
+        Task::Join(self.scan.clone())
+    }
+
+    fn get_deadline(&self) -> Instant {
+        self.scan.get_deadline().max(self.retry_time)
+    }
+
     fn count_useful_threads(&self) -> usize {
         self.scan.count_useful_helpers().max(usize::from(self.thread_count == 0))
     }

@@ -1,9 +1,11 @@
 //! Turns the row-query pairs that survive their tile into candidates.
 
 use std::mem;
+use std::ops::Range;
 
 use bytemuck::Zeroable;
 
+use super::claims::BlockClaims;
 use super::collector::{Candidate, Collector};
 use super::encode::EncodedMember;
 use super::metrics::REFINED_ROWS;
@@ -15,7 +17,7 @@ use crate::memory::prefetch_element;
 
 /// A pair whose fine key reached its threshold.
 #[derive(Clone, Copy, Zeroable)]
-struct KeptPair {
+pub struct KeptPair {
     member_index: u32,
     /// The row's slot until the end of its block, and then its position.
     row_index: u32,
@@ -23,7 +25,7 @@ struct KeptPair {
     error: f32,
 }
 
-/// One thread's pairs of the current pass that the collectors do not have yet.
+/// One thread's pairs that it has not committed yet.
 pub struct Refiner<'a> {
     kernel: Kernel,
     collectors: &'a [&'a Collector],
@@ -84,7 +86,7 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    /// Ends a block. [`Self::flush_pairs`] must follow before the blocks of another pass.
+    /// Ends a block. [`Self::commit_pairs`] must follow the last block of a claimed range.
     pub fn finish_block(&mut self, block: &Block) {
         for pair in &mut self.kept_pairs[self.block_start..] {
             pair.row_index = block.codes.get_position(pair.row_index);
@@ -92,13 +94,25 @@ impl<'a> Refiner<'a> {
         self.block_start = self.kept_pairs.len();
     }
 
-    /// Returns whether the `member_count` members of the pass have enough pairs to hand over.
-    pub fn is_full(&self, member_count: usize) -> bool {
-        self.kept_pairs.len() >= self.batch_size * member_count
+    /// Commits the kept pairs as those of the claimed `slots`. It flushes the committed pairs of the pass
+    /// once its `members` have enough, or at once if `is_urgent`.
+    pub fn commit_pairs(
+        &mut self,
+        (claims, slots): (&BlockClaims, Range<usize>),
+        members: &[EncodedMember],
+        is_urgent: bool,
+    ) {
+        let min_pair_count = if is_urgent { 0 } else { self.batch_size * members.len() };
+        if let Some(slot_count) = claims.commit_block(slots, &mut self.kept_pairs, min_pair_count) {
+            self.flush_pairs(members);
+            claims.record_flush(slot_count);
+        }
+        self.block_start = 0;
+        REFINED_ROWS.inc_by(mem::take(&mut self.refined_count) as u64);
     }
 
     /// Hands the kept pairs to the collectors of the pass's `members`.
-    pub fn flush_pairs(&mut self, members: &[EncodedMember]) {
+    fn flush_pairs(&mut self, members: &[EncodedMember]) {
         let mut start = 0;
         for (end, EncodedMember { member, fine_code, .. }) in
             self.sort_pairs(members.len()).into_iter().zip(members)
@@ -112,8 +126,6 @@ impl<'a> Refiner<'a> {
             let estimates = pairs.map(|pair| fine_code.estimate_lower_bound(pair.key, pair.error));
             self.collectors[member.query_index].add_candidates(candidates, estimates);
         }
-        self.block_start = 0;
-        REFINED_ROWS.inc_by(mem::take(&mut self.refined_count) as u64);
     }
 
     /// Moves the kept pairs to `sorted_pairs` by counting sort, and returns where each member's end.

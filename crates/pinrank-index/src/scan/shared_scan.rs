@@ -1,9 +1,10 @@
-//! One reading of a segment, or of a sample, for many queries. Any number of threads share it.
+//! One reading of a segment, or of a sample, for many queries. Any number of threads share it, and
+//! each can complete it without the others.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use super::ScanReport;
 use super::collector::{Collector, Mode};
@@ -11,31 +12,42 @@ use super::plan::{Coverage, Member, Pass, plan_passes};
 use super::request::{QueryGroup, Request, ScanPriority, Waiter};
 use super::sample::Sample;
 use super::seed::Seeder;
-use super::work::{estimate_scan_cost, estimate_segment_cost};
+use super::work::{estimate_scan_cost, estimate_segment_cost, estimate_timeout};
 use super::worker::{ThreadState, Worker};
 use crate::Kernel;
 use crate::filter::evaluate_filters;
 
 /// A thread joins a running scan only for at least this many row-query pairs.
 const MIN_PAIRS_PER_THREAD: usize = 16_384;
+/// Planning, encoding and seeding cost up to about one part in this many of a segment's scan.
+const SCAN_COST_PER_PLAN: u64 = 16;
 
 /// The queries of a scan.
 pub enum Participants {
     /// Not empty. All have the same segment.
     Segment(Vec<Waiter>),
-    /// Some queries of a group, each as its offset and a collector that estimates its threshold.
-    Sample(Arc<QueryGroup>, Vec<(usize, Collector)>),
+    /// The queries of a group at these offsets.
+    Sample(Arc<QueryGroup>, Range<usize>, Sample),
 }
 
 pub struct SharedScan {
     pub priority: ScanPriority,
-    pub participants: Participants,
+    pub start_time: Instant,
+    participants: Participants,
+    /// Every thread that finds none computes one, and the first is used.
+    plan: OnceLock<ScanPlan>,
+    /// In nanoseconds after `start_time`, when the steps that threads have begun should have ended.
+    deadline_nanoseconds: AtomicU64,
+}
+
+struct ScanPlan {
+    /// Each query that gains from a sample, as its offset and a collector that estimates its threshold.
+    samplers: Vec<(usize, Collector)>,
     /// The largest first.
     passes: Vec<Pass>,
     /// The index of the first pass that no thread has started.
     next_pass: AtomicUsize,
     seeder: Seeder,
-    busy_nanoseconds: AtomicU64,
 }
 
 /// What the queries of a complete scan do next.
@@ -48,72 +60,69 @@ pub struct Successors {
 }
 
 impl SharedScan {
-    /// Evaluates the new filters of `waiters`, and plans the scan of their segment.
-    pub fn for_segment(kernel: Kernel, priority: ScanPriority, waiters: Vec<Waiter>) -> Self {
-        evaluate_filters(kernel, waiters.iter().map(Waiter::get_target));
-        let mut query_count = 0;
-        let users = waiters.iter().map(|waiter| {
-            let (target_index, start) = (waiter.target_index, query_count);
-            query_count += waiter.offsets.len();
-            let create_member = move |query_index| Member { query_index, target_index };
-            (&waiter.group.request.targets, (start..query_count).map(create_member))
-        });
-        let passes = plan_passes(users, Coverage::Full);
-        Self::new(priority, Participants::Segment(waiters), passes)
+    pub fn new(priority: ScanPriority, participants: Participants) -> Self {
+        let (start_time, (plan, deadline_nanoseconds)) = (Instant::now(), Default::default());
+        let scan = Self { priority, start_time, participants, plan, deadline_nanoseconds };
+        scan.extend_deadline(scan.participants.estimate_planning_cost());
+        scan
     }
 
-    /// Plans the scan of `sample` for those queries at `offsets` of `group` that gain from it.
-    pub fn for_sample(
-        kernel: Kernel,
-        group: Arc<QueryGroup>,
-        offsets: Range<usize>,
-        sample: Sample,
-    ) -> Self {
-        let targets = &group.request.targets;
-        evaluate_filters(kernel, targets.iter());
-        let samplers = Vec::from_iter(offsets.filter_map(|offset| {
-            let query = &group.queries[offset].collector.query;
-            let rank = sample.choose_rank(query)?;
-            Some((offset, Collector::new(kernel, rank, query.clone(), Mode::Sampling)))
-        }));
-        let plan_target = |&target_index: &u32| {
-            let create_member = |query_index| Member { query_index, target_index };
-            let users = [(targets, (0..samplers.len()).map(create_member))];
-            plan_passes(users.into_iter(), Coverage::Sample(sample))
-        };
-        let passes = group.target_indexes.iter().flat_map(plan_target).collect();
-        Self::new(group.request.priority, Participants::Sample(group, samplers), passes)
-    }
-
-    fn new(priority: ScanPriority, participants: Participants, passes: Vec<Pass>) -> Self {
-        let seeder = Seeder::new(&passes, &participants.list_collectors());
-        let (next_pass, busy_nanoseconds) = Default::default();
-        Self { priority, participants, passes, next_pass, seeder, busy_nanoseconds }
+    /// Evaluates the new filters and plans the passes, unless a thread has. Returns whether it did.
+    pub fn plan_passes(&self, kernel: Kernel) -> bool {
+        let is_first =
+            self.plan.get().is_none() && self.plan.set(self.participants.plan_scan(kernel)).is_ok();
+        if is_first {
+            self.extend_deadline(self.participants.estimate_planning_cost());
+        }
+        is_first
     }
 
     /// Scans blocks until none is left, or `may_continue` refuses the cost of the next one.
+    /// [`Self::plan_passes`] must precede it.
     pub fn scan_blocks(
         &self,
         kernel: Kernel,
         state: &mut ThreadState,
         may_continue: &dyn Fn(u64) -> bool,
     ) {
-        let collectors = self.participants.list_collectors();
-        self.seeder.run_tasks(kernel, &self.passes, &collectors);
-        Worker::new(kernel, &collectors, state).scan_passes(
-            &self.passes,
-            &self.next_pass,
-            may_continue,
-        );
+        let ScanPlan { samplers, passes, next_pass, seeder } =
+            self.plan.get().expect("the scan is planned");
+        let collectors = self.participants.list_collectors(samplers);
+        seeder.run_tasks(kernel, passes, &collectors);
+        Worker::new(kernel, &collectors, state).scan_passes(passes, next_pass, &|cost| {
+            self.extend_deadline(cost);
+            may_continue(cost)
+        });
     }
 
-    pub fn has_unclaimed_rows(&self) -> bool {
-        self.passes.iter().any(Pass::has_unclaimed_rows)
+    /// Returns whether the collectors have all their candidates of this scan.
+    pub fn is_complete(&self) -> bool {
+        self.plan.get().is_some_and(|plan| plan.passes.iter().all(|pass| pass.claims.is_complete()))
+    }
+
+    /// Returns the time from which all threads of an incomplete scan count as stalled.
+    pub fn get_deadline(&self) -> Instant {
+        self.start_time + Duration::from_nanos(self.deadline_nanoseconds.load(Ordering::Relaxed))
+    }
+
+    /// Records that the calling thread begins a step of `cost`.
+    fn extend_deadline(&self, cost: u64) {
+        let deadline = self.start_time.elapsed() + estimate_timeout(cost);
+        self.deadline_nanoseconds.fetch_max(deadline.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    pub fn estimate_unclaimed_pairs(&self) -> usize {
+        self.plan
+            .get()
+            .iter()
+            .flat_map(|plan| &plan.passes)
+            .map(Pass::estimate_unclaimed_pairs)
+            .sum()
     }
 
     /// Returns for how many further threads there are enough unclaimed rows.
     pub fn count_useful_helpers(&self) -> usize {
-        self.passes.iter().map(Pass::estimate_unclaimed_pairs).sum::<usize>() / MIN_PAIRS_PER_THREAD
+        self.estimate_unclaimed_pairs() / MIN_PAIRS_PER_THREAD
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -123,22 +132,20 @@ impl SharedScan {
     pub fn iter_requests(&self) -> impl Iterator<Item = &Request> {
         let (waiters, group) = match &self.participants {
             Participants::Segment(waiters) => (waiters.as_slice(), None),
-            Participants::Sample(group, _) => (&[][..], Some(group)),
+            Participants::Sample(group, ..) => (&[][..], Some(group)),
         };
         waiters.iter().map(|waiter| &waiter.group).chain(group).map(|group| &*group.request)
     }
 
-    pub fn add_busy_time(&self, duration: Duration) {
-        self.busy_nanoseconds.fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
-    }
-
-    /// Records the progress of the queries. It is called once, after every thread has left the scan.
+    /// Records the progress of the queries. It is called once, when the scan is complete or abandoned.
     pub fn complete(&self) -> (Successors, ScanReport) {
-        let busy_time = Duration::from_nanos(self.busy_nanoseconds.load(Ordering::Relaxed));
-        let (mut successors, mut report) =
-            (Successors::default(), ScanReport { busy_time, ..ScanReport::default() });
+        let (mut successors, mut report) = <(Successors, ScanReport)>::default();
+        // Only an abandoned scan can lack a plan.
+        let Some(ScanPlan { samplers, passes, .. }) = self.plan.get() else {
+            return (successors, report);
+        };
         match &self.participants {
-            Participants::Sample(group, samplers) => {
+            Participants::Sample(group, ..) => {
                 for (offset, sampler) in samplers {
                     group.queries[*offset].collector.raise_threshold(sampler.estimate_threshold());
                 }
@@ -160,10 +167,10 @@ impl SharedScan {
                         }
                     }
                 }
-                let collectors = self.participants.list_collectors();
-                self.passes.iter().for_each(|pass| pass.record_progress(&collectors));
+                let collectors = self.participants.list_collectors(samplers);
+                passes.iter().for_each(|pass| pass.record_progress(&collectors));
                 report.row_count = index.row_count();
-                if !self.has_unclaimed_rows() {
+                if self.is_complete() {
                     report.cost = estimate_scan_cost(index, report.query_count);
                 }
             }
@@ -173,13 +180,76 @@ impl SharedScan {
 }
 
 impl Participants {
+    fn estimate_planning_cost(&self) -> u64 {
+        let cost = match self {
+            Self::Segment(waiters) => {
+                let query_count = waiters.iter().map(|waiter| waiter.offsets.len()).sum();
+                estimate_scan_cost(&waiters[0].get_target().index, query_count)
+            }
+            Self::Sample(group, ..) => group
+                .request
+                .targets
+                .iter()
+                .map(|target| estimate_scan_cost(&target.index, 1))
+                .sum(),
+        };
+        cost / SCAN_COST_PER_PLAN
+    }
+
+    fn plan_scan(&self, kernel: Kernel) -> ScanPlan {
+        let (samplers, passes) = match self {
+            Self::Segment(waiters) => (Vec::new(), plan_segment(kernel, waiters)),
+            Self::Sample(group, offsets, sample) => {
+                plan_sample(kernel, group, offsets.clone(), *sample)
+            }
+        };
+        let seeder = Seeder::new(&passes, &self.list_collectors(&samplers));
+        ScanPlan { samplers, passes, next_pass: 0.into(), seeder }
+    }
+
     /// Returns the collectors in the order of [`Member::query_index`].
-    fn list_collectors(&self) -> Vec<&Collector> {
+    fn list_collectors<'a>(&'a self, samplers: &'a [(usize, Collector)]) -> Vec<&'a Collector> {
         match self {
             Self::Segment(waiters) => {
                 waiters.iter().flat_map(Waiter::get_queries).map(|query| &query.collector).collect()
             }
-            Self::Sample(_, samplers) => samplers.iter().map(|(_, sampler)| sampler).collect(),
+            Self::Sample(..) => samplers.iter().map(|(_, sampler)| sampler).collect(),
         }
     }
+}
+
+/// Evaluates the new filters of `waiters`, and returns the passes over their segment.
+fn plan_segment(kernel: Kernel, waiters: &[Waiter]) -> Vec<Pass> {
+    evaluate_filters(kernel, waiters.iter().map(Waiter::get_target));
+    let mut query_count = 0;
+    let users = waiters.iter().map(|waiter| {
+        let (target_index, start) = (waiter.target_index, query_count);
+        query_count += waiter.offsets.len();
+        let create_member = move |query_index| Member { query_index, target_index };
+        (&waiter.group.request.targets, (start..query_count).map(create_member))
+    });
+    plan_passes(users, Coverage::Full)
+}
+
+/// Returns the samplers of those queries at `offsets` of `group` that gain from `sample`, and their passes.
+fn plan_sample(
+    kernel: Kernel,
+    group: &QueryGroup,
+    offsets: Range<usize>,
+    sample: Sample,
+) -> (Vec<(usize, Collector)>, Vec<Pass>) {
+    let targets = &group.request.targets;
+    evaluate_filters(kernel, targets.iter());
+    let samplers = Vec::from_iter(offsets.filter_map(|offset| {
+        let query = &group.queries[offset].collector.query;
+        let rank = sample.choose_rank(query)?;
+        Some((offset, Collector::new(kernel, rank, query.clone(), Mode::Sampling)))
+    }));
+    let plan_target = |&target_index: &u32| {
+        let create_member = |query_index| Member { query_index, target_index };
+        let users = [(targets, (0..samplers.len()).map(create_member))];
+        plan_passes(users.into_iter(), Coverage::Sample(sample))
+    };
+    let passes = group.target_indexes.iter().flat_map(plan_target).collect();
+    (samplers, passes)
 }

@@ -1,6 +1,8 @@
 //! The cost of requests, by which the scanner divides its time and reports its backlog. The unit is
 //! rows times vectors times dimensions, before filters and pruning.
 
+use std::time::Duration;
+
 use crate::SegmentIndex;
 use crate::memory::LINE_BYTES;
 
@@ -10,6 +12,14 @@ const ROWS_PER_HIT: usize = 750;
 const ROWS_PER_SEGMENT: usize = 4096;
 /// Reading a row from memory takes about as long as multiplying it by this many vectors.
 const VECTORS_PER_READ: usize = 8;
+/// The timeout of any step, and the cost that adds a nanosecond: a quarter of a typical thread's rate.
+const MIN_TIMEOUT: Duration = Duration::from_micros(400);
+const COST_PER_NANOSECOND: u64 = 64;
+
+/// Returns the time after which a thread that works on `cost` counts as stalled.
+pub fn estimate_timeout(cost: u64) -> Duration {
+    MIN_TIMEOUT + Duration::from_nanos(cost / COST_PER_NANOSECOND)
+}
 
 /// Returns what one more query adds to a scan of `index`.
 pub fn estimate_segment_cost(index: &SegmentIndex) -> u64 {

@@ -3,6 +3,7 @@
 use std::iter;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use super::MAX_BLOCK_TILES;
 use super::block::{BlockScanner, RemainingWork};
@@ -11,13 +12,14 @@ use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
 use super::flat::FlatFilter;
+use super::metrics::REPEATED_BLOCKS;
 use super::plan::{Access, Coverage, Pass, count_members};
 use super::refine::Refiner;
 use super::runs::RunFilter;
 use super::schedule::BlockSchedule;
 use super::selection::BlockSelections;
 use super::source::{Block, BlockRows};
-use super::work::estimate_rows_cost;
+use super::work::{estimate_rows_cost, estimate_timeout};
 use crate::Kernel;
 use crate::codes::{Prefilter, QueryCode, RowCodes};
 use crate::kernel::{TILE_ROWS, TileQuery, convert_to_tiles};
@@ -52,8 +54,9 @@ impl<'a> Worker<'a> {
         Self { kernel, collectors, schedule, block_scanner, cluster_state }
     }
 
-    /// Takes passes that no thread has started, then helps with the unfinished ones. It returns early
-    /// if `may_continue` refuses the cost of a block. Every block that it has claimed is then scanned.
+    /// Takes passes that no thread has started, helps with the unfinished ones, and then repeats the
+    /// overdue blocks of other threads. It returns early if `may_continue` refuses the cost of a block.
+    /// Every block that it has claimed is then committed.
     pub fn scan_passes(
         mut self,
         passes: &[Pass],
@@ -66,7 +69,13 @@ impl<'a> Worker<'a> {
             if pass.has_unclaimed_rows() {
                 return;
             }
-            pass.release_queries();
+        }
+        for pass in passes.iter().filter(|pass| !pass.claims.is_complete()) {
+            while let Some(range) = pass.claims.claim_overdue_block(Instant::now()) {
+                REPEATED_BLOCKS.inc();
+                let queries = pass.encode_queries(self.kernel, self.collectors);
+                self.scan_claimed_range((pass, &mut BlockSelections::default()), &queries, range);
+            }
         }
     }
 
@@ -81,38 +90,48 @@ impl<'a> Worker<'a> {
             let tile_count = self.schedule.choose_tile_count(uses_prefilter).min(max_tile_count);
             let pair_count = pass.estimate_unclaimed_pairs();
             let read_count = tile_count.min(1 + pair_count / pass.member_count / TILE_ROWS);
-            if !may_continue(read_count as u64 * tile_cost) {
+            let cost = read_count as u64 * tile_cost;
+            if !may_continue(cost) {
                 break;
             }
-            let Some(range) = pass.claim_range(tile_count) else { break };
+            let Some(range) = pass.claim_range(tile_count, estimate_timeout(cost)) else { break };
             let queries =
                 queries.get_or_insert_with(|| pass.encode_queries(self.kernel, self.collectors));
-            let mut relative_cost = None;
-            match (pass.access, pass.prefilter.as_deref().filter(|_| uses_prefilter)) {
-                (Access::Gather(coverage), _) => {
-                    self.gather_range(pass, 0, &queries.members, range, coverage)
-                }
-                (_, Some(prefilter)) => {
-                    relative_cost = Some(self.prefilter_range(
-                        (pass, &mut selections),
-                        prefilter,
-                        queries,
-                        range,
-                    ))
-                }
-                (_, None) => self.scan_range((pass, &mut selections), &queries.members, range),
-            }
+            let relative_cost = self.scan_claimed_range((pass, &mut selections), queries, range);
             self.schedule.record_block(tile_count, relative_cost);
-            // A sample has few blocks, and each raises the thresholds a lot.
-            if matches!(pass.access, Access::Gather(Coverage::Sample(_)))
-                || self.block_scanner.refiner.is_full(queries.members.len())
-            {
-                self.block_scanner.refiner.flush_pairs(&queries.members);
+        }
+    }
+
+    /// Scans and commits `range`. If it used the prefilter, it returns that of [`Self::prefilter_range`].
+    fn scan_claimed_range<'b>(
+        &mut self,
+        (pass, selections): (&'b Pass, &mut BlockSelections<'b>),
+        queries: &EncodedQueries,
+        range: Range<usize>,
+    ) -> Option<f64> {
+        let (members, mut relative_cost) = (&queries.members, None);
+        let prefilter = pass.prefilter.as_deref().filter(|_| self.schedule.is_prefilter_due());
+        match (pass.access, prefilter) {
+            (Access::Gather(coverage), _) => {
+                self.gather_range(pass, 0, members, range.clone(), coverage)
             }
+            (_, Some(prefilter)) => {
+                relative_cost = Some(self.prefilter_range(
+                    (pass, selections),
+                    prefilter,
+                    queries,
+                    range.clone(),
+                ))
+            }
+            (_, None) => self.scan_range((pass, selections), members, range.clone()),
         }
-        if let Some(queries) = queries {
-            self.block_scanner.refiner.flush_pairs(&queries.members);
+        // A sample has few blocks, and each raises the thresholds a lot.
+        let is_urgent = matches!(pass.access, Access::Gather(Coverage::Sample(_)));
+        self.block_scanner.refiner.commit_pairs((&pass.claims, range), members, is_urgent);
+        if pass.claims.is_complete() {
+            pass.release_queries();
         }
+        relative_cost
     }
 
     /// Scans `range` with a prefilter, and returns its cost over that of [`Self::scan_range`].
