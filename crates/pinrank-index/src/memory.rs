@@ -27,30 +27,20 @@ pub fn prefetch_elements<T>(elements: &[T]) {
 }
 
 /// Starts loading the cache line that holds the start of `elements[index]`. Any index is harmless.
+///
+/// It fills only the L2 cache: prefetches into L1 halve the bandwidth of a Zen 4 core that reads parts of
+/// tiles. See journal/scan-memory.md.
 #[inline(always)]
 pub fn prefetch_element<T>(elements: &[T], index: usize) {
     let address = elements.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
-}
-
-/// Starts loading all of `elements` into the L2 cache only.
-#[inline(always)]
-pub fn prefetch_for_later<T>(elements: &[T]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in elements.chunks(LINE_BYTES / size_of::<T>()) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = elements;
 }
 
 /// Like `Vec::retain`, but without a branch to mispredict.

@@ -10,7 +10,7 @@ use super::program::{ChunkWords, Program};
 use crate::Kernel;
 use crate::kernel::TILE_ROWS;
 use crate::mask::create_full_word;
-use crate::memory::{prefetch_elements, prefetch_for_later};
+use crate::memory::prefetch_elements;
 
 /// Returns the matches of each of `programs` among `row_count` rows.
 pub fn evaluate_programs(
@@ -79,7 +79,7 @@ fn prefetch_share(
     for chunk in columns.iter().filter_map(|codes| codes.chunks.get(chunk_index)) {
         let lines = chunk.get_leading_planes();
         let [start, end] = [share, share + 1].map(|share| lines.len() * share / share_count);
-        prefetch_for_later(&lines[start..end]);
+        prefetch_elements(&lines[start..end]);
     }
 }
 

@@ -14,7 +14,7 @@ use super::avx512::{self, unpack_group};
 use super::{
     GROUP_LINES, MATRIX_QUERIES, MATRIX_ROWS, QueryLines, QueryTerms, Tile, TileQuery, TileTerms,
 };
-use crate::memory::{LINE_BYTES, Line, prefetch_element, prefetch_for_later};
+use crate::memory::{LINE_BYTES, Line, prefetch_elements};
 
 pub fn is_supported() -> bool {
     const AMX_TILE_AND_INT8: u32 = 0b11 << 24;
@@ -117,7 +117,7 @@ fn bound_rows<const HAS_TWO_STEPS: bool>(
         let [first, second, third, fourth] = errors;
         errors.fill(_mm512_max_ps(_mm512_max_ps(first, second), _mm512_max_ps(third, fourth)));
         // For so few lines, one burst is faster than prefetches between matrix loads.
-        prefetch_for_later(mem::take(&mut upcoming));
+        prefetch_elements(mem::take(&mut upcoming));
     }
     let first_matrices = matrices;
     let mut matrices = matrices.chunks_exact(rows.len());
@@ -135,10 +135,11 @@ fn bound_rows<const HAS_TWO_STEPS: bool>(
                 if HAS_TWO_STEPS {
                     const LINE_COUNT: usize = 2 * KEY_QUERIES;
                     for line in 0..LINE_COUNT {
-                        prefetch_element(next, call_index * LINE_COUNT + line);
+                        let address = next.as_ptr().wrapping_add(call_index * LINE_COUNT + line);
+                        _mm_prefetch::<_MM_HINT_T0>(address.cast());
                     }
                 }
-                prefetch_for_later(upcoming.next().unwrap_or_default());
+                prefetch_elements(upcoming.next().unwrap_or_default());
                 // SAFETY: This function has AVX-512.
                 unsafe { keys.write_words(dots, previous_start, call_index * KEY_QUERIES) };
                 call_index += 1;

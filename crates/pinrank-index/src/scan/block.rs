@@ -7,7 +7,7 @@ use super::refine::Refiner;
 use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
-use crate::memory::prefetch_for_later;
+use crate::memory::prefetch_elements;
 
 /// The number of tiles by which prefetching runs ahead.
 pub const PREFETCH_DISTANCE: usize = 3;
@@ -144,7 +144,7 @@ impl<'a> BlockScanner<'a> {
                 .next()
                 .unwrap_or_default()
                 .iter()
-                .for_each(|words| prefetch_for_later(words));
+                .for_each(|words| prefetch_elements(words));
             let prefetch_rows = || block.codes.prefetch_rows(steps.next().unwrap_or_default());
             filter.filter_tile(
                 kernel,
