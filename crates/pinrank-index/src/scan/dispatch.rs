@@ -104,6 +104,20 @@ impl Dispatcher {
         task.map(|task| self.run_task(task, thread_state)).is_some()
     }
 
+    /// Starts the next scan of a segment for a thread that then stalls.
+    #[cfg(test)]
+    pub fn start_stalled_scan(&self) -> Arc<SharedScan> {
+        let task = self.state.lock().queue.take_task(Instant::now());
+        let Some(Task::Segment(priority, waiters)) = task else { panic!("no segment waits") };
+        self.start_scan(priority, Participants::Segment(waiters))
+    }
+
+    /// Continues the thread of [`Self::start_stalled_scan`].
+    #[cfg(test)]
+    pub fn resume_stalled_scan(self: &Arc<Self>, scan: Arc<SharedScan>) {
+        self.run_task(Task::Join(scan), &mut ThreadState::default());
+    }
+
     fn count_threads(&self) -> usize {
         self.pool.as_ref().map_or(0, ThreadPool::current_num_threads)
     }

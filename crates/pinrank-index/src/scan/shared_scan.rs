@@ -95,6 +95,13 @@ impl SharedScan {
         });
     }
 
+    /// Claims a block for a thread that then stalls.
+    #[cfg(test)]
+    pub fn claim_stalled_block(&self, kernel: Kernel, tile_count: usize) {
+        self.plan_passes(kernel);
+        self.plan.wait().passes[0].claim_range(tile_count, estimate_timeout(0));
+    }
+
     /// Returns whether the collectors have all their candidates of this scan.
     pub fn is_complete(&self) -> bool {
         self.plan.get().is_some_and(|plan| plan.passes.iter().all(|pass| pass.claims.is_complete()))

@@ -1,6 +1,7 @@
 //! The scheduling policy, with tasks that run one at a time on the test's thread.
 
 use std::sync::mpsc::{Receiver, channel};
+use std::time::Instant;
 
 use pinrank_core::{KeyCondition, Metric};
 use rand::prelude::*;
@@ -187,6 +188,38 @@ fn cancelled_batch_leaves_its_paused_scan() {
     while scanner.run_task() {}
     assert_eq!(Vec::from_iter(scanner.reports.try_iter().map(|report| report.cost)), [0]);
     assert_eq!(Arc::strong_count(&tables[0]), 1);
+}
+
+#[test]
+fn other_threads_complete_the_scan_of_a_stalled_thread() {
+    let table = create_table(3, 20_000);
+    let queries = create_queries(&table, 2, 200);
+    let list_ids =
+        |hits: Vec<Vec<Hit>>| Vec::from_iter(hits.into_iter().flatten().map(|hit| hit.id));
+    let expected = list_ids(Scanner::rank_on_current_thread(&queries));
+    // The thread stalls before its plan, in its first block, or with all rows in its block.
+    for claimed_tile_count in [None, Some(100), Some(1000)] {
+        let scanner = Scanner::new(2);
+        let pending = scanner.push_request(queries.clone(), Interactive);
+        let stalled_scan = scanner.dispatcher.start_stalled_scan();
+        if let Some(tile_count) = claimed_tile_count {
+            stalled_scan.claim_stalled_block(Kernel::get_default(), tile_count);
+        }
+        scanner.wake_threads();
+        assert_eq!(list_ids(block_on(pending).unwrap()), expected, "{claimed_tile_count:?}");
+        scanner.dispatcher.resume_stalled_scan(stalled_scan);
+        assert_eq!(scanner.get_backlog(Interactive), 0);
+    }
+}
+
+#[test]
+fn stalled_scan_precedes_the_waiting_segments() {
+    let (mut scanner, table) = (TestScanner::new(), create_table(3, 100));
+    let _first = scanner.push_request(&table, 1, Interactive);
+    let stalled_scan = scanner.dispatcher.start_stalled_scan();
+    let _second = scanner.push_request(&table, 2, Interactive);
+    std::thread::sleep(stalled_scan.get_deadline().saturating_duration_since(Instant::now()));
+    assert_eq!(scanner.run_all_tasks(), [1, 3, 3, 2]);
 }
 
 struct PanickingReader;
