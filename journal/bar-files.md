@@ -44,6 +44,8 @@ versions overlap a whole level.
 - Each reader first computed the effect of the changes by itself. After a bulk takedown, concurrent reads of a tag then took 2 GB in an existing test. Readers of one version now share it.
   That was only one cause: with all bars in files, the same reads took 1.6 GB, and 0.18 GB without transparent huge pages. Pages of 4,096 records went to the blocking pool,
   and the allocator keeps large pages for each of its threads. With pages of 512, read inline, they take 0.1 GB.
+  The test still failed at times: the node grew by 455 to 508 MiB in three runs. Delaying the reads separated two causes. The compaction beside them took 244 MiB, in copies and sort buffers of records
+  that were sorted already, and each reader still sorted its chunks on a blocking thread. Without both, the compaction takes 134 MiB and the readers 12, and the test measures 226 to 253.
 - If a file of a dropped table is unreadable, the stored count exceeds the listed bars. An existing test found that clients take this for a coordinator without paging, so a complete first page now gives its own length.
 - A reader no longer holds its bars, so their files can be collected under it. Reads keep a pin. An upload can last hours and holds none: it pins again after a failed read.
 - A compaction of the bars makes a waiting write stale, every 51 s at 5 takedowns a second. A large write would look its IDs up for longer than that, so it checks only those barred before or since.

@@ -184,7 +184,7 @@ impl BlocklistFile {
     /// Returns all records of the file's `contents`.
     pub(super) fn decode_records(&self, contents: &[u8]) -> Result<Vec<BlocklistRecord>> {
         let index: FileIndex = decode_record(self.index.slice_contents(contents)?)?;
-        let mut records = Vec::new();
+        let mut records = Vec::with_capacity(index.blocks.len() * BLOCK_RECORD_COUNT);
         for block in index.blocks {
             records.extend(decode_block(block.extent.slice_contents(contents)?)?);
         }

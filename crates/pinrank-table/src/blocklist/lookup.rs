@@ -37,7 +37,7 @@ pub struct BlocklistReader {
 /// The effect of the changes on the files.
 pub(super) struct Delta {
     /// The new bars and the lifted ones, ascending.
-    pub records: Vec<BlocklistRecord>,
+    pub records: Arc<Vec<BlocklistRecord>>,
     /// The number of bars with the changes.
     pub id_count: u64,
 }
@@ -122,8 +122,7 @@ impl BlocklistReader {
             let (changes, stored_count) = (self.changes.clone(), self.count_stored_ids());
             let byte_count = changes.iter().map(|change| size_of_val(&*change.ids) as u64).sum();
             let list_ids = move || {
-                let mut ids =
-                    Vec::from_iter(changes.iter().flat_map(|change| &change.ids).copied());
+                let mut ids = Vec::from_iter(changes.iter().map(|change| &*change.ids)).concat();
                 ids.sort_unstable();
                 ids.dedup();
                 Ok((Arc::from(ids), changes))
@@ -134,7 +133,7 @@ impl BlocklistReader {
                 let mut records = apply_changes(&ids, &stored, &changes);
                 let id_count = (stored_count + records.len() as u64) - stored.len() as u64;
                 records.extend(stored);
-                let records = RecordOrder::Version.combine_records(records);
+                let records = RecordOrder::Version.combine_records(records).into();
                 Ok(Arc::new(Delta { records, id_count }))
             })
             .await
@@ -210,13 +209,14 @@ fn apply_changes(
     changes: &[Arc<BlocklistChange>],
 ) -> Vec<BlocklistRecord> {
     // Each is an index into `sorted_ids`, and one into `changes`.
-    let mut effects = Vec::new();
+    let changed_count = changes.iter().map(|change| change.ids.len()).sum();
+    let mut effects = Vec::with_capacity(sorted_ids.len().min(changed_count));
     for (change_index, change) in changes.iter().enumerate() {
         effects.extend(intersect_ids(sorted_ids, &change.ids).map(|pair| (pair.0, change_index)));
     }
     effects.sort_unstable();
     let (mut reasons, mut stored) = (vec![None; changes.len()], stored.iter().cloned().peekable());
-    let mut records = Vec::new();
+    let mut records = Vec::with_capacity(sorted_ids.len().min(effects.len() + stored.len()));
     for effects in effects.chunk_by(|left, right| left.0 == right.0) {
         let id = sorted_ids[effects[0].0];
         records.extend(std::iter::from_fn(|| stored.next_if(|record| record.id < id)));

@@ -109,15 +109,20 @@ impl BlocklistReader {
     pub(crate) async fn encode_legacy_file(&self) -> Result<Bytes> {
         debug_assert!(self.levels.files.is_empty());
         let records = self.list_unmerged_records(RecordOrder::Id).await?;
-        run_blocking(move || LegacyFile::encode(records)).await
+        run_blocking(move || LegacyFile::encode(Arc::unwrap_or_clone(records))).await
     }
 
     /// Returns the records that the levels lack: the changes, and a file of format version 1.
-    async fn list_unmerged_records(&self, order: RecordOrder) -> Result<Vec<BlocklistRecord>> {
+    async fn list_unmerged_records(&self, order: RecordOrder) -> Result<Arc<Vec<BlocklistRecord>>> {
         let (delta, legacy_file) = (self.get_delta().await?.clone(), self.legacy_file.clone());
         run_blocking(move || {
-            let records = legacy_file.iter_records().chain(delta.records.iter().cloned());
-            Ok(order.combine_records(records.collect()))
+            let is_before = |left: &_, right: &_| order.compare_keys(left, right).is_lt();
+            if legacy_file.count_ids() == 0 && delta.records.is_sorted_by(is_before) {
+                return Ok(delta.records.clone());
+            }
+            let mut records = Vec::with_capacity(legacy_file.count_ids() + delta.records.len());
+            records.extend(legacy_file.iter_records().chain(delta.records.iter().cloned()));
+            Ok(order.combine_records(records).into())
         })
         .await
     }
@@ -140,7 +145,7 @@ impl BlocklistReader {
         file: Arc<BlocklistFile>,
     ) -> Result<Vec<MergeOutput>> {
         let records = self.store.read_records(file.clone()).await?;
-        self.merge_records(upload, limits, file.order, file.level + 1, records).await
+        self.merge_records(upload, limits, file.order, file.level + 1, records.into()).await
     }
 
     /// Adds `records`, which are sorted in `order`, to `level`. Each goes to the last file that starts
@@ -151,9 +156,9 @@ impl BlocklistReader {
         limits: LevelLimits,
         order: RecordOrder,
         level: u8,
-        records: Vec<BlocklistRecord>,
+        records: Arc<Vec<BlocklistRecord>>,
     ) -> Result<Vec<MergeOutput>> {
-        let (files, records) = (self.levels.get_level(order, level), Arc::new(records));
+        let files = self.levels.get_level(order, level);
         let (mut merges, mut start) = (Vec::new(), 0);
         for index in 0..files.len().max(1) {
             let end = files.get(index + 1).map_or(records.len(), |next| {
@@ -168,6 +173,10 @@ impl BlocklistReader {
                     None => Vec::new(),
                 };
                 let encode = move || {
+                    if merged.is_empty() {
+                        return encode_files(order, limits, &records[range]);
+                    }
+                    merged.reserve_exact(range.len());
                     merged.extend_from_slice(&records[range]);
                     encode_files(order, limits, &order.combine_records(merged))
                 };

@@ -76,7 +76,12 @@ impl RecordOrder {
     /// Sorts `records`, and keeps those that occur an odd number of times. This combines files: a
     /// lifting stores the record a second time. It takes linear time for a few sorted runs.
     pub fn combine_records(self, mut records: Vec<BlocklistRecord>) -> Vec<BlocklistRecord> {
-        records.sort_by(|left, right| self.compare_keys(left, right).then_with(|| left.cmp(right)));
+        let compare =
+            |left: &_, right: &_| self.compare_keys(left, right).then_with(|| left.cmp(right));
+        // The sort allocates a buffer even for sorted records.
+        if !records.is_sorted_by(|left, right| compare(left, right).is_le()) {
+            records.sort_by(compare);
+        }
         let mut kept_count = 0;
         for index in 0..records.len() {
             if kept_count > 0 && records[kept_count - 1] == records[index] {

@@ -68,8 +68,11 @@ impl BlocklistCompaction {
             id_count += change.ids.len();
             id_count - change.ids.len() < MAX_MOVED_ID_COUNT
         });
-        let (reader, upload) = (tables.open_blocklist(&moved).await?, files.get_upload().await?);
-        let edit = if uses_levels(tables, &moved) {
+        // The readers of the snapshot's own bars share the effect of its changes.
+        let has_all_changes = moved.changes.len() == snapshot.blocklist.changes.len();
+        let moved = if has_all_changes { &snapshot.blocklist } else { &moved };
+        let (reader, upload) = (tables.open_blocklist(moved).await?, files.get_upload().await?);
+        let edit = if uses_levels(tables, moved) {
             let edit = Box::pin(reader.merge_files(upload, LevelLimits::DEFAULT)).await?;
             BlocklistEdit::Merge(edit.into())
         } else {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::Int64Array;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::blocking::{run_blocking, run_computation};
+use pinrank_core::blocking::{run_bulk_computation, run_computation};
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_rpc::{Caller, Role};
 use pinrank_table::{BlocklistReader, BlocklistRecord, Pin, RowSource, Snapshot};
@@ -54,10 +54,11 @@ impl BarredRows {
             Ok(predicate
                 .map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]).into()))
         };
-        let predicate = run_blocking(parse_filter).await?;
+        let predicate = run_computation(request.filter.is_some(), parse_filter).await?;
         let find_barred_ids = async |ids: &Option<Vec<i64>>| {
             let ids = ids.clone().unwrap_or_default();
-            let ids = run_blocking(move || Ok(sort_ids(ids).into())).await?;
+            let is_expensive = ids.len() > CHUNK_ID_COUNT;
+            let ids = run_computation(is_expensive, move || Ok(sort_ids(ids).into())).await?;
             let mut records = blocklist.find_records(ids).await?;
             records.retain(|record| versions.contains(&record.version));
             Ok::<_, Error>(Vec::from_iter(records.iter().map(|record| record.id)))
@@ -101,7 +102,8 @@ fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
 
 /// Returns those of `ids` that `predicate`, which reads no other column, accepts, ascending.
 async fn select_ids(ids: Vec<i64>, predicate: Option<Arc<Predicate>>) -> Result<Vec<i64>> {
-    run_computation(!ids.is_empty(), move || {
+    let is_expensive = ids.len() > CHUNK_ID_COUNT || predicate.is_some() && !ids.is_empty();
+    run_bulk_computation(is_expensive, move || {
         let ids = sort_ids(ids);
         let Some(predicate) = predicate.filter(|_| !ids.is_empty()) else { return Ok(ids) };
         let ids = Int64Array::from(ids);
