@@ -1,4 +1,4 @@
-# A long list of booleans takes 100 times its size (partly open)
+# A long list of booleans takes 100 times its size
 
 **Found by** a model that fixed the hash of refused input, from reading.
 
@@ -21,5 +21,4 @@ and `test_row_whose_list_items_exceed_the_memory_of_the_node_is_refused`.
 
 **Cost.** A conversion of over 16 MiB waits behind a very long row, also if it is of another table.
 
-**Still open.** One row still takes that memory, also on a node that is smaller than the one that accepted it. A row that grows through merges or added columns
-is not checked as a whole. `test_long_list_of_booleans_is_stored_in_little_memory` is expected to fail.
+**Since then,** a [limit on rows](../row-limit.md) has replaced the check against the receiving node's memory, and its test.

@@ -11,25 +11,9 @@ use arrow::downcast_dictionary_array;
 use serde_json::Value;
 
 use crate::schema::get_list_item;
-use crate::{Error, Result};
-
-/// The size limit of a row without its blobs. No step of a write can cut a row.
-pub const MAX_ROW_BYTES: u64 = 192 << 20;
 
 /// Sizes saturate here, above every limit, so that sums neither overflow nor take long.
 const MAX_MEASURED_BITS: u64 = 1 << 34;
-
-/// Refuses a row whose columns, without blobs, take `bit_count` bits.
-pub fn check_row_size(bit_count: u64) -> Result<()> {
-    if bit_count > 8 * MAX_ROW_BYTES {
-        return Err(Error::invalid_argument(format!(
-            "a row would take {} bytes or more without its blobs, but the limit is {MAX_ROW_BYTES} \
-             bytes; a null of a fixed-size type takes that type's size",
-            bit_count / 8
-        )));
-    }
-    Ok(())
-}
 
 /// Returns the size of a row of nulls with `fields`, which no row is below.
 pub fn count_null_row_bits<'a>(fields: impl IntoIterator<Item = &'a FieldRef>) -> u64 {

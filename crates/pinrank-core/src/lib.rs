@@ -14,6 +14,7 @@ pub mod memory_limit;
 pub mod memory_pool;
 mod metrics;
 mod predicate;
+pub mod row_size;
 mod scalar;
 mod schema;
 mod score;

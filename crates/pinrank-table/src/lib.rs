@@ -17,6 +17,7 @@ mod lost_rows;
 mod metrics;
 mod patch;
 mod retention;
+mod row_limit;
 mod segment;
 mod selector;
 mod shared_read;
@@ -46,9 +47,8 @@ pub use patch::{
     get_patch_column,
 };
 pub use segment::{
-    BlockFile, ConversionMemory, LIST_ITEM_BYTES, PackUsage, SHARD_COUNT, Segment, SegmentDecoder,
-    SegmentRef, ShardId, StoredVectors, count_list_items, gather_columns, read_pack_list,
-    write_segment,
+    BlockFile, ConversionMemory, PackUsage, SHARD_COUNT, Segment, SegmentDecoder, SegmentRef,
+    ShardId, StoredVectors, gather_columns, read_pack_list, write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

@@ -31,12 +31,15 @@ def test_rows_before_a_large_value_are_read_in_few_blocks(cluster):
 
 
 def test_flight_stream_returns_several_rows_near_the_size_limit(cluster):
-    captions = ["x" * (190 << 20), "a", "b", "c", "d"]
-    rows = [create_rows(range(id, id + 5), generate_vectors(5), caption=captions) for id in (0, 5)]
-    create_table(cluster.connect_client(), "photos", rows[0]).upsert(rows[1])
+    captions = ["x" * (63 << 20), "a", "b", "c", "d"]
+    rows = [
+        create_rows(range(id, id + 5), generate_vectors(5), caption=captions)
+        for id in range(0, 30, 5)
+    ]
+    create_table(cluster.connect_client(), "photos", rows[0]).upsert(pa.concat_tables(rows[1:]))
     reader = StockClient(cluster.urls[0], cluster.token, -1)
     result = reader.open_stream(table="photos", scan=True, columns=["caption"]).read_all()
-    assert pc.binary_length(result["caption"]).to_pylist() == 2 * list(map(len, captions))
+    assert pc.binary_length(result["caption"]).to_pylist() == 6 * list(map(len, captions))
 
 
 def test_streams_that_fill_the_limit_of_their_token_all_pass_a_large_blob(cluster):

@@ -15,6 +15,9 @@ from support.cluster import Cluster
 from support.data import create_rows
 from support.flight import COMMIT_MARKER, StockClient, commit_write, create_descriptor, expect_error
 
+# Just below 64 MiB, at 16 bytes and a bit for each item.
+MAX_MASK_ITEMS = 4_160_000
+
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
@@ -76,7 +79,7 @@ def start_compressed_merge(client, rows):
 
 def test_concurrent_json_merges_of_large_rows_wait_for_memory(cluster, client):
     create_photos(client, 1)
-    column = {"name": "faces", "type": "List(FixedSizeList(4096 x Float32))"}
+    column = {"name": "faces", "type": "List(FixedSizeBinary(16384))"}
     client.call_action("add_columns", table="photos", columns=[column])
 
     def merge_row():
@@ -183,30 +186,26 @@ def create_mask_row(row_id, item_count):
 
 def test_concurrent_long_lists_of_booleans_wait_for_memory(cluster, client):
     client.create_table("photos", create_mask_row(0, 1))
-    row_ids = iter(range(1, 9))
+    row_ids = iter(range(1, 71))
 
     def upsert_row():
-        client.write_rows(create_mask_row(next(row_ids), 35_000_000), table="photos", mode="upsert")
+        client.write_rows(
+            create_mask_row(next(row_ids), MAX_MASK_ITEMS), table="photos", mode="upsert"
+        )
 
-    assert measure_growth_mib(cluster, upsert_row, 8) < 1800
+    assert measure_growth_mib(cluster, upsert_row, 70) < 1800
 
 
-def test_row_whose_list_items_exceed_the_memory_of_the_node_is_refused(cluster, client):
-    cluster.kill_node(0)
-    cluster.nodes[0]["command"][:0] = ["prlimit", f"--data={6 << 30}"]
-    cluster.start_node(0)
-    rows = create_mask_row(0, 110_000_000)
-    with pytest.raises(pa.ArrowException, match=r"OVERLOADED.*row 0 has 110000001 list items"):
+def test_row_with_too_many_list_items_is_refused(client):
+    rows, message = create_mask_row(7, MAX_MASK_ITEMS + 10_000), r"INVALID_ARGUMENT.*ID 7: a row"
+    with pytest.raises(pa.ArrowException, match=message):
         client.create_table("photos", rows)
     client.create_table("photos", create_mask_row(0, 1))
     for mode in ["upsert", "merge"]:
-        with pytest.raises(pa.ArrowException, match=r"OVERLOADED.*list items"):
+        with pytest.raises(pa.ArrowException, match=message):
             client.write_rows(rows, table="photos", mode=mode)
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="Parquet encodes a whole row at a time")
-def test_long_list_of_booleans_is_stored_in_little_memory(cluster, client):
-    rows = create_mask_row(0, 50_000_000)
-    growth_mib = measure_growth_mib(cluster, lambda: client.create_table("photos", rows), 1)
-    if growth_mib > 200:
-        raise MemoryError(f"a row of 6 MB took {growth_mib} MiB")
+def test_longest_list_of_booleans_is_stored_in_little_memory(cluster, client):
+    rows = create_mask_row(0, MAX_MASK_ITEMS)
+    assert measure_growth_mib(cluster, lambda: client.create_table("photos", rows), 1) <= 200

@@ -7,7 +7,8 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use serde_json::{Map, Value};
 
-use crate::decoded_size::{check_row_size, count_json_bits};
+use crate::decoded_size::count_json_bits;
+use crate::row_size::{check_row_bytes, count_row_bytes};
 use crate::schema::add_column_context;
 use crate::schema::check_period_ordinals;
 use crate::{Error, Result, TableSchema, convert_value};
@@ -29,12 +30,16 @@ impl Assignments {
         let values = values.iter().map(|(name, value)| {
             let index = schema.find_column(name)?;
             bit_count += count_json_bits(value, schema.arrow_schema().field(index).data_type());
-            check_row_size(bit_count)?;
+            check_row_bytes(bit_count / 8)?;
             let array = parse_value(schema, index, value)
                 .map_err(|error| add_column_context(error, schema.arrow_schema().field(index)))?;
             Ok((index, array))
         });
-        let values = values.collect::<Result<_>>().map_err(|error| error.with_context("values"))?;
+        let values = values.collect::<Result<Vec<_>>>().and_then(|values| {
+            let arrays = Vec::from_iter(values.iter().map(|(_, array)| array.clone()));
+            check_row_bytes(count_row_bytes(&arrays, 0..1)).and(Ok(values))
+        });
+        let values = values.map_err(|error| error.with_context("values"))?;
         Ok(Self { values })
     }
 

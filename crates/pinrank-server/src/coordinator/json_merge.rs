@@ -13,8 +13,9 @@ use futures::{Stream, stream};
 use itertools::Itertools;
 use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, WriteRows};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::decoded_size::{check_row_size, count_json_bits};
+use pinrank_core::decoded_size::count_json_bits;
 use pinrank_core::memory_pool::{Consumer, PoolReservation};
+use pinrank_core::row_size::check_row_bytes;
 use pinrank_core::{Error, Result, TableSchema, convert_value};
 use pinrank_table::TableWriter;
 use serde_json::{Map, Value};
@@ -99,11 +100,11 @@ impl JsonRows {
                     "rows[{end}] has other columns than rows[0]"
                 )));
             }
-            let row_bits = fields
+            let row_bits: u64 = fields
                 .iter()
                 .map(|field| count_json_bits(&row[field.name()], field.data_type()))
                 .sum();
-            check_row_size(row_bits)
+            check_row_bytes(row_bits / 8)
                 .map_err(|error| error.with_context(format_args!("rows[{end}]")))?;
             bit_count += row_bits;
             end += 1;

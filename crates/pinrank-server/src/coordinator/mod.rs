@@ -22,7 +22,7 @@ use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
 use pinrank_core::{CommitId, Error, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
-use pinrank_table::{LIST_ITEM_BYTES, TableWriter, WriterContext};
+use pinrank_table::{TableWriter, WriterContext};
 
 use self::memory_budget::MemoryBudget;
 pub(crate) use self::memory_budget::Reservation;
@@ -46,12 +46,7 @@ static MAX_UPLOAD_ROW_COUNT: LazyLock<usize> = LazyLock::new(compute_max_row_cou
 
 /// Returns the number of uncommitted rows that take a quarter of the process's memory.
 fn compute_max_row_count() -> usize {
-    compute_quarter_capacity(UNCOMMITTED_ROW_BYTES)
-}
-
-/// Returns how many values of `value_bytes` fit in a quarter of the process's memory.
-fn compute_quarter_capacity(value_bytes: u64) -> usize {
-    (get_usable_memory() / 4 / value_bytes) as usize
+    (get_usable_memory() / 4 / UNCOMMITTED_ROW_BYTES) as usize
 }
 
 fn reserve_uncommitted_rows(memory: &mut RetainedMemory, row_count: usize) -> Result<()> {
@@ -99,7 +94,6 @@ impl Coordinator {
             row_source: Arc::new(search.clone()),
             preloader: Arc::new(search.clone()),
             max_forwarded_row_count: compute_max_row_count(),
-            max_row_item_count: compute_quarter_capacity(LIST_ITEM_BYTES as u64),
         });
         let zone = context.membership.local_node().zone.as_ref().map(ToString::to_string);
         let fetcher = BlobFetcher::new(context.rpc_client.clone(), zone);

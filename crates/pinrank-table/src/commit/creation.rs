@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use futures::Stream;
 use pinrank_catalog::{Compare, FormatLevel, Transaction};
 use pinrank_core::api::{Acknowledgment, Retention};
+use pinrank_core::row_size::check_null_row;
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 
 use super::Readiness;
@@ -15,7 +16,6 @@ use super::idempotency::fence::{Fence, convert_unfenced_error};
 use super::idempotency::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::idempotency::write_identity::IdentityScheme;
 use super::placement::SegmentPlacement;
-use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
 use crate::fingerprint::Fingerprint;
 use crate::history::{ChangedRows, PreparedRecord, WriteRecord};
@@ -55,7 +55,7 @@ impl TableWriter {
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
         let CreationRecords { tables, name, request_id, call_key, .. } = records;
-        check_null_row_size(&schema)?;
+        check_null_row(schema.stored_schema().fields())?;
         let mut fingerprint = hash_definition(&schema);
         let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
         if let Some(record) = records.find_creation().await? {
@@ -63,7 +63,6 @@ impl TableWriter {
             return records.acknowledge_repeat(record, fingerprint).await;
         }
         tables.storage().check_upload_access().await?;
-        input.max_item_count = self.context.max_row_item_count;
         let table_id = TableId::generate();
         let upload = tables.storage().for_table(table_id).begin_upload().await?;
         let upload = upload.with_reference_grant(self.reference_grant.clone());

@@ -127,7 +127,6 @@ impl TableWriter {
         let batches = open_batches(schema.clone());
         let mut reader =
             InputReader::new(schema.clone(), Some(blocklist), tables.upload_budget(), batches);
-        reader.max_item_count = self.context.max_row_item_count;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
             InputKind::Upsert(_) => {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field};
 use pinrank_core::api::ColumnDefinition;
-use pinrank_core::decoded_size::{check_row_size, count_json_bits, count_null_row_bits};
+use pinrank_core::decoded_size::count_json_bits;
+use pinrank_core::row_size::check_null_row;
 use pinrank_core::{Assignments, Error, Result, TableSchema, parse_json_value};
 use serde_json::{Map, Value};
 
@@ -98,13 +99,8 @@ pub(super) fn extend_schema(
 ) -> Result<Arc<TableSchema>> {
     let fields: Vec<Field> = columns.iter().map(parse_field).collect::<Result<_>>()?;
     let schema = schema.add_columns(&fields)?;
-    check_null_row_size(&schema)?;
+    check_null_row(schema.stored_schema().fields())?;
     Ok(Arc::new(schema))
-}
-
-/// Refuses a schema in which every row would exceed the size limit.
-pub(super) fn check_null_row_size(schema: &TableSchema) -> Result<()> {
-    check_row_size(count_null_row_bits(schema.stored_schema().fields()))
 }
 
 fn parse_field(column: &ColumnDefinition) -> Result<Field> {

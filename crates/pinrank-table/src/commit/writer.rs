@@ -49,8 +49,6 @@ pub struct WriterContext {
     pub preloader: Arc<dyn Preloader>,
     /// Large writes of other nodes wait while those that this node executes have this many IDs.
     pub max_forwarded_row_count: usize,
-    /// An uploaded row with more list items gets `OVERLOADED`.
-    pub max_row_item_count: usize,
 }
 
 /// Commits writes. Each is atomic, and all are serializable in `(version, sequence)` order.

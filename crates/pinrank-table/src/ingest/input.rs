@@ -16,7 +16,7 @@ use super::budget::{Reservation, UploadBudget};
 use super::received_batch::{ReceivedBatch, SliceSize};
 use crate::blocklist::InputCheck;
 use crate::fingerprint::Fingerprint;
-use crate::segment::{count_list_items, run_cpu_task};
+use crate::segment::run_cpu_task;
 
 /// An upload up to this size never waits for memory.
 const MAX_UNRESERVED_BYTES: u64 = 1 << 20;
@@ -36,8 +36,6 @@ pub(crate) struct InputReader<'a> {
     batches: BoxStream<'a, Result<RecordBatch>>,
     received: Option<ReceivedBatch>,
     budget: &'a UploadBudget,
-    /// A row with more list items is refused.
-    pub max_item_count: usize,
     /// The memory of all rows so far.
     byte_count: u64,
     /// Whether memory was reserved since the last [`InputEvent::Flush`].
@@ -77,7 +75,6 @@ impl<'a> InputReader<'a> {
             batches: batches.boxed(),
             received: None,
             budget,
-            max_item_count: usize::MAX,
             byte_count: 0,
             needs_flush: false,
             columns,
@@ -154,7 +151,6 @@ impl<'a> InputReader<'a> {
         });
         let (rows, fingerprint) = conversion.await?;
         self.check_columns(&rows)?;
-        self.check_item_counts(&rows)?;
         self.fingerprint += fingerprint;
         let ids = get_supplied_ids(&self.schema, &rows);
         self.ids.extend_from_slice(ids);
@@ -196,25 +192,6 @@ impl<'a> InputReader<'a> {
         Ok(self.fingerprint)
     }
 
-    fn check_item_counts(&self, rows: &RecordBatch) -> Result<()> {
-        let count_items = |start, end| -> usize {
-            rows.columns().iter().map(|array| count_list_items(array, start..end)).sum()
-        };
-        if count_items(0, rows.num_rows()) > self.max_item_count
-            && let Some(row) =
-                (0..rows.num_rows()).find(|&row| count_items(row, row + 1) > self.max_item_count)
-        {
-            return Err(Error::overloaded(format!(
-                "row {} has {} list items, but this node has the memory to store {} in a row; store \
-                 long lists as blobs, or add memory",
-                self.ids.len() + row,
-                count_items(row, row + 1),
-                self.max_item_count
-            )));
-        }
-        Ok(())
-    }
-
     fn check_columns(&mut self, rows: &RecordBatch) -> Result<()> {
         let fields = rows.schema_ref().fields().iter();
         let columns: Vec<_> =
@@ -230,7 +207,7 @@ impl<'a> InputReader<'a> {
 }
 
 /// Returns the row IDs of a batch that has the ID column and any others.
-pub(super) fn get_supplied_ids<'a>(schema: &TableSchema, rows: &'a RecordBatch) -> &'a [i64] {
+pub(crate) fn get_supplied_ids<'a>(schema: &TableSchema, rows: &'a RecordBatch) -> &'a [i64] {
     rows[schema.arrow_schema().field(schema.id_column()).name()]
         .as_primitive::<Int64Type>()
         .values()

@@ -27,9 +27,10 @@ use self::budget::Reservation;
 pub(crate) use self::budget::UploadBudget;
 use self::chunk::{Chunk, StoredChunk};
 use self::input::InputEvent;
-pub(crate) use self::input::{InputReader, InputSummary};
+pub(crate) use self::input::{InputReader, InputSummary, get_supplied_ids};
 pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
 pub(crate) use self::values::{StagedValues, stage_values};
+use crate::row_limit::check_input_rows;
 use crate::segment::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, get_ids, write_segment,
 };
@@ -69,11 +70,11 @@ async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> 
     let mut chunk = Chunk::default();
     while let Some(event) = input.read_event(true).await? {
         let full_chunks = match event {
-            InputEvent::Rows(rows, reservation) => chunk.append_batch(
-                &input.schema,
-                &fill_columns(&input.schema, &rows)?,
-                reservation,
-            )?,
+            InputEvent::Rows(rows, reservation) => {
+                let rows = fill_columns(&input.schema, &rows)?;
+                check_input_rows(&input.schema, &rows)?;
+                chunk.append_batch(&input.schema, &rows, reservation)?
+            }
             InputEvent::Flush => vec![mem::take(&mut chunk).with_flush(&input.schema)],
         };
         for full_chunk in full_chunks {

@@ -4,9 +4,8 @@ use std::collections::HashMap;
 
 use arrow::array::{Array, ArrayData, RecordBatch};
 use arrow::datatypes::DataType;
-use pinrank_core::decoded_size::{
-    check_row_size, count_decoded_bits, count_fitting_rows, count_null_row_bits,
-};
+use pinrank_core::decoded_size::{count_decoded_bits, count_fitting_rows, count_null_row_bits};
+use pinrank_core::row_size::check_row_bytes;
 use pinrank_core::{Result, TableSchema};
 
 const MAX_SLICE_BYTES: u64 = 4 << 20;
@@ -50,13 +49,13 @@ impl ReceivedBatch {
         self.rows.num_rows() == 0
     }
 
-    /// Fails if the next row exceeds the size limit of a row.
+    /// Fails if the bytes of the next row alone exceed the limit, before a conversion allocates them.
     pub fn measure_next_slice(&self, schema: &TableSchema) -> Result<SliceSize> {
         let row_count = count_fitting_rows(self.rows.num_rows().min(MAX_SLICE_ROWS), |row_count| {
             self.count_bits(schema, row_count, |_| true) <= 8 * MAX_SLICE_BYTES
         });
         let row_count = row_count.min(self.rows.num_rows());
-        check_row_size(self.count_bits(schema, row_count.min(1), |_| false))?;
+        check_row_bytes(self.count_bits(schema, row_count.min(1), |_| false) / 8)?;
         let mut memory_bytes = self.count_bits(schema, row_count, |_| true) / 8;
         // Until its last slice, the stream that delivered the message accounts for it.
         if row_count == self.rows.num_rows() {

@@ -13,6 +13,7 @@ use super::input::{InputEvent, InputReader, get_supplied_ids};
 use super::received_batch::MAX_RETAINED_BYTES;
 use crate::PatchValues;
 use crate::patch::sort_by_id;
+use crate::row_limit::check_input_rows;
 use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, run_cpu_task};
 
 /// Every search node with one of a chunk's rows reads the whole chunk.
@@ -48,6 +49,7 @@ async fn stage_chunk(upload: &Upload, input: &mut InputReader<'_>) -> Result<Opt
         && let Some(InputEvent::Rows(batch, batch_reservation)) = input.read_event(false).await?
     {
         validate_columns(&input.schema, &batch)?;
+        check_input_rows(&input.schema, &batch)?;
         row_count += batch.num_rows() as u64;
         byte_count += count_array_bytes(batch.columns())?;
         batches.push(batch);

@@ -22,11 +22,12 @@ use parquet::file::reader::ChunkReader;
 
 use parquet::schema::types::ColumnPath;
 use pinrank_core::decoded_size::{count_decoded_bits, count_fitting_rows};
+use pinrank_core::row_size::{LIST_ITEM_BYTES, count_list_items};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
-use super::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
+use super::conversion::ConversionMemory;
 use super::page_headers::check_page_headers;
 use super::vector_pages::{StoredVectors, convert_to_bytes};
 

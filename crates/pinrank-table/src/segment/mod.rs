@@ -18,14 +18,15 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Int64Type, Schema};
 use bytes::Bytes;
 use pinrank_core::blocking::run_computation;
+use pinrank_core::row_size::LIST_ITEM_BYTES;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use self::block_file::BlockFile;
+pub use self::conversion::ConversionMemory;
 use self::conversion::reserve_encoder_memory;
-pub use self::conversion::{ConversionMemory, LIST_ITEM_BYTES, count_list_items};
 pub use self::encoding::SegmentDecoder;
 use self::encoding::{decode_segment, encode_segment, split_row_groups};
 pub use self::gather::gather_columns;

@@ -209,7 +209,6 @@ async fn measure_takedowns_by_segment_count() {
             zone: None,
         };
         node.writer = TableWriter::new(WriterContext {
-            max_row_item_count: usize::MAX,
             max_forwarded_row_count: usize::MAX,
             tables: node.tables.clone(),
             membership: Membership::join(cluster.catalog.clone(), info).await.unwrap(),

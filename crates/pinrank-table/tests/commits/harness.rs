@@ -108,7 +108,6 @@ impl Cluster {
         });
         let rpc_client = pinrank_rpc::testing::create_client();
         let writer = TableWriter::new(WriterContext {
-            max_row_item_count: usize::MAX,
             tables: tables.clone(),
             membership: Membership::join(self.catalog.clone(), info).await.unwrap(),
             rpc_client: rpc_client.clone(),

@@ -177,6 +177,7 @@ async fn stored_row_above_the_segment_limit_is_rewritten_alone() {
     cluster.catalog.transact(Transaction::new(append.list_compares(), operations)).await.unwrap();
     upload.mark_committed();
 
+    update_rows(&node, "id = 2", json!({"vector": [2]})).await.unwrap();
     node.commit(Write::Delete(select_ids([0]))).await;
     node.writer.compact(TABLE, true).await.unwrap();
     let segments = cluster.get_head().await.list_segments();
@@ -202,16 +203,42 @@ async fn row_above_the_size_limit_is_refused() {
     let check_refusal = |result: Result<Acknowledgment>| {
         let error = result.unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidArgument);
-        assert!(error.message.contains("201326592 bytes"), "{error}");
+        assert!(error.message.contains("67108864 bytes"), "{error}");
     };
-    check_refusal(merge_nulls("crops", 800).await);
-    check_refusal(update_rows(&node, "id = 0", json!({"crops": vec![Value::Null; 800]})).await);
-    merge_nulls("crops", 400).await.unwrap();
-    check_refusal(merge_nulls("faces", 400).await);
+    merge_nulls("crops", 26).await.unwrap();
+    check_refusal(merge_nulls("faces", 26).await);
+    // The first count exceeds the limit by its bytes, and the second only with its items.
+    for count in [800, 52] {
+        check_refusal(merge_nulls("crops", count).await);
+        check_refusal(
+            update_rows(&node, "id = 0", json!({"crops": vec![Value::Null; count]})).await,
+        );
+        let columns =
+            (0..count).map(|index| json!({"name": format!("wide{index}"), "type": WIDE_TYPE}));
+        let action = json!({"table": TABLE, "columns": Vec::from_iter(columns)});
+        check_refusal(node.writer.add_columns(serde_json::from_value(action).unwrap()).await);
+    }
+}
 
-    let columns = (0..800).map(|index| json!({"name": format!("wide{index}"), "type": WIDE_TYPE}));
-    let action = json!({"table": TABLE, "columns": Vec::from_iter(columns)});
-    check_refusal(node.writer.add_columns(serde_json::from_value(action).unwrap()).await);
+#[tokio::test(start_paused = true)]
+async fn patch_that_takes_a_row_above_the_size_limit_is_refused() {
+    let texts = create_texts(2, 1..2, 63 << 20);
+    let (cluster, node) = start_with_batch(create_vector_batch(0..2, &[("text", texts)])).await;
+    node.add_column("mask", "List(Boolean)", None).await.unwrap();
+    let merge_masks = |ids, item_count| {
+        let item = Arc::new(Field::new_list_field(DataType::Boolean, true));
+        let (offsets, bits) = (OffsetBuffer::from_lengths([item_count]), vec![true; item_count]);
+        let lists = LargeListArray::new(item, offsets, Arc::new(BooleanArray::from(bits)), None);
+        let batch = create_batch(ids, &[("mask", Arc::new(lists))]);
+        node.writer.merge(create_command(None), stream::iter([Ok(batch)]))
+    };
+    merge_masks(0..1, 70_000).await.unwrap();
+    merge_masks(1..2, 60_000).await.unwrap();
+    assert_eq!(cluster.get_head().await.segments[0].patches.len(), 2);
+    let update = update_rows(&node, "id >= 0", json!({"mask": vec![true; 70_000]})).await;
+    for error in [merge_masks(1..2, 70_000).await.unwrap_err(), update.unwrap_err()] {
+        assert!(error.to_string().starts_with("INVALID_ARGUMENT: ID 1: a row would"), "{error}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,9 +15,10 @@ use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use pinrank_client::{find_batch_end, measure_array};
 use pinrank_core::ipc::{decode_batch, encode_batch};
+use pinrank_core::row_size::count_list_items;
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, create_vector_array};
 use pinrank_index::VectorReader;
-use pinrank_table::{BlockFile, ConversionMemory, SegmentDecoder, SegmentRef, count_list_items};
+use pinrank_table::{BlockFile, ConversionMemory, SegmentDecoder, SegmentRef};
 use serde::{Deserialize, Serialize};
 
 use super::local_files::{FileKind, SegmentFiles};

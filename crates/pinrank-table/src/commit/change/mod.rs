@@ -8,6 +8,7 @@ pub(super) mod equal_values;
 pub(super) mod id_lookup;
 pub(super) mod matches;
 pub(super) mod part;
+mod patched_rows;
 pub(super) mod proposal;
 pub(super) mod restoration;
 pub(super) mod shuffled_values;
@@ -28,6 +29,7 @@ use self::base_version::{BaseVersion, RowSet, add_missing_columns};
 use self::equal_values::find_equal_rows;
 use self::matches::RowMatches;
 use self::part::{Part, WriteFiles};
+use self::patched_rows::check_patched_rows;
 use self::proposal::Proposal;
 use self::restoration::Restoration;
 use self::value_key::WriteKey;
@@ -169,6 +171,9 @@ impl Change {
             change.base = Some(Box::pin(change.read_base(version)).await?);
         }
         change.prepare_rows(snapshot).await?;
+        for part in change.parts.iter().filter(|_| change.equal_rows.is_none()) {
+            check_patched_rows(context, snapshot, part).boxed().await?;
+        }
         Ok(change)
     }
 

@@ -246,6 +246,19 @@ impl Part {
         Some(Box::new(std::iter::once(Assignment { columns, source, rows: rows.collect() })))
     }
 
+    /// Returns the columns and the values of the part's patches, if it has some.
+    pub fn list_patch_sources(&self) -> Option<(&[usize], Vec<ValueSource>)> {
+        match &self.effect {
+            Effect::Patch { columns, values } => {
+                let create_source =
+                    || ValueSource::Chunk(values.clone(), self.matches.get_ids().len());
+                Some((columns, vec![self.constants.clone().unwrap_or_else(create_source)]))
+            }
+            Effect::ShuffledPatch(values) => Some(values.list_sources()),
+            _ => None,
+        }
+    }
+
     /// Returns whether another write of the part's rows can make it stale.
     pub fn depends_on_values(&self) -> bool {
         self.matches.has_filter() || matches!(self.effect, Effect::Replace(_))

@@ -118,6 +118,15 @@ impl ShuffledValues {
         patches.into_values().collect()
     }
 
+    /// Returns the columns, and the chunks with their values.
+    pub fn list_sources(&self) -> (&[usize], Vec<ValueSource>) {
+        let chunks = self.chunks.iter().zip(self.chunk_starts.windows(2));
+        let create_source = |(values, rows): (&PatchValues, &[u32])| {
+            ValueSource::Chunk(values.clone(), (rows[1] - rows[0]) as usize)
+        };
+        (&self.columns, chunks.map(create_source).collect())
+    }
+
     pub fn list_assignments(&self, segment: &SegmentMatches) -> Vec<Assignment<'_>> {
         let create_assignment = |(values, positions): (&PatchValues, RoaringBitmap)| Assignment {
             columns: &self.columns,

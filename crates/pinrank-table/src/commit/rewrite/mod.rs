@@ -12,7 +12,6 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Int64Type;
 use futures::FutureExt;
-use pinrank_core::decoded_size::check_row_size;
 use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
@@ -25,6 +24,7 @@ use crate::commit::{
 use crate::compaction::{get_size_tier, move_blobs};
 use crate::lost_rows::{has_stranded_file, list_source_packs};
 use crate::patch::select_values;
+use crate::row_limit::check_assigned_rows;
 use crate::segment::{count_array_bytes, get_ids, run_cpu_task};
 use crate::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, PatchValues, Segment, SegmentEntry, SegmentRef, Snapshot,
@@ -33,8 +33,6 @@ use crate::{
 
 /// An output up to this size never waits for another rewrite.
 const MAX_SMALL_OUTPUT_BYTES: u64 = 8 << 20;
-/// Smaller new values are not refused for the size of their row, so that any stored row can be updated.
-const MIN_CHECKED_VALUE_BYTES: u64 = 1 << 20;
 /// An update of at most this many rows is cheap to repeat, so it writes a single segment.
 const MAX_MIXED_TIER_ROWS: u64 = 1024;
 
@@ -236,17 +234,11 @@ async fn transform_rows(
         .with_added_row_bytes(transform.estimate_added_row_bytes());
     let (mut batches, mut byte_count) = (Vec::new(), 0);
     while let Some(mut slice) = reader.read_slice().await? {
-        let read_bytes = count_array_bytes(slice.columns())?;
         if let Some(values) = &values {
             slice = assign_columns(schema, &slice, values, assigned_columns)?;
+            check_assigned_rows(schema, &slice, assigned_columns)?;
         }
-        let slice_bytes = count_array_bytes(slice.columns())?;
-        if slice.num_rows() == 1 && slice_bytes >= read_bytes + MIN_CHECKED_VALUE_BYTES {
-            let id = get_ids(schema, &slice)[0];
-            check_row_size(8 * slice_bytes)
-                .map_err(|error| error.with_context(format_args!("ID {id}")))?;
-        }
-        byte_count += slice_bytes;
+        byte_count += count_array_bytes(slice.columns())?;
         if byte_count > MAX_SEGMENT_BYTES && !batches.is_empty() {
             break;
         }
@@ -264,7 +256,7 @@ fn list_first_addresses(rows: &VecDeque<SourceRows>) -> Vec<RowAddress> {
 }
 
 /// Returns whole rows: `columns` from `values`, and the others from `rows`.
-fn assign_columns(
+pub(super) fn assign_columns(
     schema: &TableSchema,
     rows: &RecordBatch,
     values: &RecordBatch,
