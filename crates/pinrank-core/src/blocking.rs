@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::{Error, Result};
 
@@ -34,10 +35,42 @@ pub async fn run_bulk_computation<T: Send + 'static>(
     if !is_expensive {
         return compute();
     }
-    let permit = PERMITS.acquire().await.map_err(Error::internal)?;
-    run_blocking(move || {
-        let _permit = permit;
-        compute()
-    })
-    .await
+    // A permit is granted to a waiter whether or not it is polled. So the wait is a task: a stream's
+    // read-ahead would otherwise keep the permits for which the stream's consumer waits.
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let permit = PERMITS.acquire().await.map_err(Error::internal)?;
+        run_blocking(move || {
+            let _permit = permit;
+            compute()
+        })
+        .await
+    });
+    task.join_next().await.expect("the set has a task").map_err(Error::internal)?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, RwLock};
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn computations_that_are_not_polled_block_no_other() {
+        let (gate, context) = (Arc::new(RwLock::new(())), &mut Context::from_waker(Waker::noop()));
+        let _suspended = {
+            let _closed_gate = gate.write().unwrap();
+            let start_computation = |_| {
+                let gate = gate.clone();
+                let compute = move || Ok(gate.read().is_ok());
+                let mut computation = Box::pin(run_bulk_computation(true, compute));
+                assert!(computation.as_mut().poll(context).is_pending());
+                computation
+            };
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            Vec::from_iter((0..2 * core_count).map(start_computation))
+        };
+        assert_eq!(run_bulk_computation(true, || Ok(1)).await, Ok(1));
+    }
 }
