@@ -150,22 +150,6 @@ impl TableWriter {
         MaintainedTable { head_version, stamp, _task: AbortOnDropHandle::new(task) }
     }
 
-    async fn repeat_compaction(
-        &self,
-        name: &str,
-        policy: Policy,
-        mut changes: watch::Receiver<u64>,
-    ) {
-        while changes.changed().await.is_ok() {
-            if log_failure("compaction", Some(name), self.run_compaction(name.into(), policy).await)
-                .is_none()
-            {
-                changes.mark_changed();
-                sleep(POLL_INTERVAL).await;
-            }
-        }
-    }
-
     async fn repeat_pack_compaction(&self, name: &str, mut changes: watch::Receiver<u64>) {
         let mut scan = PackScan::default();
         while changes.changed().await.is_ok() {
@@ -244,7 +228,7 @@ impl TableWriter {
     }
 }
 
-fn log_failure<T>(task: &str, table: Option<&str>, result: Result<T>) -> Option<T> {
+pub(crate) fn log_failure<T>(task: &str, table: Option<&str>, result: Result<T>) -> Option<T> {
     result
         .inspect_err(
             |error| tracing::warn!(task, table, %error, "maintenance failed and will be retried"),

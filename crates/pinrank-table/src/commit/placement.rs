@@ -3,40 +3,71 @@
 //! Small segments go to one shard until they add up to a full one, so that compaction can merge
 //! them where they are. The next shard is then taken from the nodes with the most room.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pinrank_core::FileId;
 
-use super::Preloader;
+use super::{Preloader, TableWriter};
 use crate::compaction::{TARGET_WEIGHT, compute_mergeable_weight, compute_weight};
 use crate::{LogEntry, SHARD_COUNT, SegmentEntry, SegmentRef, ShardId, Snapshot};
 
 /// The segments of a table's running writes, which concurrent writes must count too.
 #[derive(Default)]
 pub(super) struct PendingSegments {
-    /// Each segment, and whether it has passed the capacity check.
+    /// Each segment, and whether the capacity checks of other upserts count it.
     segments: Mutex<HashMap<FileId, (SegmentRef, bool)>>,
-    /// Held during the capacity check of an upsert.
-    pub capacity_lock: tokio::sync::Mutex<()>,
+    /// Held during the capacity check of an upsert. While it is exclusive, only accepted segments
+    /// are counted.
+    pub capacity_lock: tokio::sync::RwLock<()>,
 }
 
 impl PendingSegments {
-    /// Records that `segments` have passed the capacity check.
-    pub fn accept_segments(&self, segments: &[SegmentRef]) {
+    /// Returns the segments that capacity checks count, and adds `segments` to them.
+    pub fn add_counted_segments(&self, segments: &[SegmentRef]) -> Vec<SegmentRef> {
+        let mut pending = self.segments.lock();
+        let counted =
+            pending.values().filter_map(|&(segment, is_counted)| is_counted.then_some(segment));
+        let counted = counted.collect();
+        for segment in segments {
+            pending.entry(segment.file.id).and_modify(|(_, is_counted)| *is_counted = true);
+        }
+        counted
+    }
+
+    pub fn remove_counted_segments(&self, segments: &[SegmentRef]) {
         let mut pending = self.segments.lock();
         for segment in segments {
-            pending.entry(segment.file.id).and_modify(|(_, is_accepted)| *is_accepted = true);
+            pending.entry(segment.file.id).and_modify(|(_, is_counted)| *is_counted = false);
         }
     }
 
-    pub fn list_accepted_segments(&self) -> Vec<SegmentRef> {
+    /// Returns the segments that `head` does not have yet.
+    fn list_uncommitted_segments(&self, head: &Snapshot) -> Vec<SegmentRef> {
         let pending = self.segments.lock();
-        pending
-            .values()
-            .filter_map(|&(segment, is_accepted)| is_accepted.then_some(segment))
-            .collect()
+        let segments = pending.values().map(|&(segment, _)| segment);
+        segments.filter(|segment| head.find_segment(segment.file.id).is_none()).collect()
+    }
+}
+
+impl TableWriter {
+    /// Returns the shards whose small segments add up to a full one only with those of running writes.
+    pub(crate) fn list_filling_shards(&self, head: &Snapshot) -> BTreeSet<ShardId> {
+        let pending = self.pending_segments.get_or_create(head.id.table_id);
+        let mut weights = vec![0; SHARD_COUNT];
+        for entry in &head.segments {
+            weights[entry.segment.shard.get_index()] += compute_mergeable_weight(entry);
+        }
+        let mut shards = BTreeSet::new();
+        for segment in pending.list_uncommitted_segments(head) {
+            let weight = &mut weights[segment.shard.get_index()];
+            if *weight < TARGET_WEIGHT {
+                *weight += compute_mergeable_weight(&SegmentEntry::new(segment));
+                shards.extend((*weight >= TARGET_WEIGHT).then_some(segment.shard));
+            }
+        }
+        shards
     }
 }
 

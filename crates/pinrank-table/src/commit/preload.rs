@@ -112,7 +112,8 @@ impl TableWriter {
         let (mutation, entry) =
             (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
         if matches!(mutation, Mutation::Merge(_)) {
-            Box::pin(self.check_merge_capacity(snapshot, &entry)).await?;
+            measure_phase("capacity", Box::pin(self.check_merge_capacity(snapshot, &entry)))
+                .await?;
         }
         // A node keeps the values of a patch file only for the segments that it has loaded.
         self.preload_added_segments(mutation, snapshot, &entry, preloaded_files).await?;
@@ -139,7 +140,8 @@ impl TableWriter {
         let schema = entry.schema.as_ref().unwrap_or(&snapshot.schema);
         let may_be_refused = match mutation {
             Mutation::Upsert(_) => {
-                self.check_upsert_capacity(snapshot, &added_segments).await?;
+                measure_phase("capacity", self.check_upsert_capacity(snapshot, &added_segments))
+                    .await?;
                 true
             }
             Mutation::Merge(_) | Mutation::Update { .. }
@@ -159,20 +161,32 @@ impl TableWriter {
         if may_be_refused { outcome } else { Ok(()) }
     }
 
-    /// Counts the segments of the upserts that were accepted earlier, committed or not.
+    /// Counts the segments of earlier upserts, committed or not. Checks run concurrently, and count
+    /// the upserts that are still being checked. Those may be refused, so a failed check is repeated alone.
     async fn check_upsert_capacity(&self, snapshot: &Snapshot, added: &[SegmentRef]) -> Result<()> {
         let table_id = snapshot.id.table_id;
         let pending = self.pending_segments.get_or_create(table_id);
-        let _guard = pending.capacity_lock.lock().await;
-        // A segment is in the head before it stops being pending, so this order misses none.
-        let mut retained = pending.list_accepted_segments();
-        let head = self.context.tables.find_cached_head(table_id);
-        let head = head.as_deref().unwrap_or(snapshot);
-        retained.retain(|segment| head.find_segment(segment.file.id).is_none());
-        retained.extend(list_compacted_segments(head));
-        self.context.preloader.check_capacity(table_id, &snapshot.schema, &retained, added).await?;
-        pending.accept_segments(added);
-        Ok(())
+        let check_capacity = async || {
+            // A segment is in the head before it stops being pending, so this order misses none.
+            let mut retained = pending.add_counted_segments(added);
+            let head = self.context.tables.find_cached_head(table_id);
+            let head = head.as_deref().unwrap_or(snapshot);
+            retained.retain(|segment| head.find_segment(segment.file.id).is_none());
+            let counts_pending = !retained.is_empty();
+            retained.extend(list_compacted_segments(head));
+            let preloader = &self.context.preloader;
+            let outcome = preloader.check_capacity(table_id, &snapshot.schema, &retained, added);
+            let outcome = outcome.await.inspect_err(|_| pending.remove_counted_segments(added));
+            (outcome, counts_pending)
+        };
+        let shared_guard = pending.capacity_lock.read().await;
+        let (outcome, counts_pending) = check_capacity().await;
+        if outcome.is_ok() || !counts_pending {
+            return outcome;
+        }
+        drop(shared_guard);
+        let _guard = pending.capacity_lock.write().await;
+        check_capacity().await.0
     }
 
     /// Checks an update that copies its rows. Replaced rows count unless compaction drops them.

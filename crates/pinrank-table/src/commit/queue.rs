@@ -24,6 +24,7 @@ use super::idempotency::request_log::RequestRecord;
 use super::{Mutation, TableWriter, metrics};
 use crate::history::{PreparedRecord, WriteRecord};
 use crate::keys::format_head_key;
+use crate::log::MAX_INLINE_BYTES;
 use crate::selector::create_dropped_error;
 use crate::{PreparedAppend, compare_head};
 
@@ -33,6 +34,8 @@ const RESERVED_OPERATION_COUNT: usize =
     24 + PreparedRecord::OPERATION_COUNT + Catalog::CHECKPOINT_OPERATION_COUNT;
 /// A group whose acknowledgments list this many IDs is full. One more write can list 100,000.
 const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
+/// The part of an inline log entry, and of the history's record, that row positions may take.
+const MAX_POSITION_BYTES: usize = MAX_INLINE_BYTES / 8 * 7;
 const MAX_CONTENTION_BACKOFF_MS: u64 = 50;
 
 /// What became of a change in the queue.
@@ -111,6 +114,8 @@ struct Group {
     writes: Vec<WriteRecord>,
     /// The members' own comparisons and operations.
     transaction: Transaction,
+    /// The size of the row positions in the members' entries.
+    position_bytes: usize,
 }
 
 impl Group {
@@ -130,16 +135,31 @@ impl Group {
             })
     }
 
-    fn add_submission(&mut self, mut submission: Submission, writer: &TableWriter) {
+    /// Returns `submission` if it must wait for the next group, because with it the log entry would
+    /// need a file. The queue and every node would then wait for a worker.
+    fn add_submission(
+        &mut self,
+        mut submission: Submission,
+        writer: &TableWriter,
+    ) -> Option<Submission> {
         submission.admission_time = Some(Instant::now());
         let (change, snapshot) = (&mut submission.change, self.draft.current().clone());
         if !change.rebase(&snapshot) {
-            return self.stale.push(submission);
+            self.stale.push(submission);
+            return None;
         }
         let mut proposal = change.create_proposal(&snapshot, self.draft.base().id.version + 1);
-        if let Err(error) = self.draft.apply_entry(&proposal.entry) {
-            return submission.send_outcome(Err(error));
+        let position_bytes = self.position_bytes + proposal.entry.count_position_bytes();
+        if (1..=MAX_POSITION_BYTES).contains(&self.position_bytes)
+            && position_bytes > MAX_POSITION_BYTES
+        {
+            return Some(submission);
         }
+        if let Err(error) = self.draft.apply_entry(&proposal.entry) {
+            submission.send_outcome(Err(error));
+            return None;
+        }
+        self.position_bytes = position_bytes;
         if !proposal.entry.is_empty() {
             let sequence = self.members.len() as u32;
             self.writes.push(change.create_record(sequence, &snapshot, self.draft.current()));
@@ -151,6 +171,7 @@ impl Group {
         self.transaction.success.extend(change.list_upload_operations());
         self.transaction.success.append(&mut proposal.operations);
         self.members.push((submission, proposal));
+        None
     }
 }
 
@@ -204,6 +225,7 @@ impl TableQueue {
             stale: Vec::new(),
             writes: Vec::new(),
             transaction: Transaction::default(),
+            position_bytes: 0,
         };
         while let Some(submission) = self.take_submission() {
             if !group.can_admit(&submission) {
@@ -211,7 +233,10 @@ impl TableQueue {
                 break;
             }
             if !submission.reply.is_closed() {
-                group.add_submission(submission, &self.writer);
+                self.deferred = group.add_submission(submission, &self.writer);
+                if self.deferred.is_some() {
+                    break;
+                }
             }
         }
         Ok(group)

@@ -1,5 +1,6 @@
 //! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
 
+mod background;
 mod blocklist;
 mod erased_values;
 mod full_disk;
@@ -36,8 +37,10 @@ const MAX_ROUND_COUNT: usize = 100;
 /// From this round on, a job selects its segments by their packs. Moved rows then make it stale
 /// instead of escaping it, so it eventually gets exclusive admission.
 const FIRST_PACK_SELECTION_ROUND: usize = 2;
-/// A job's rewrite, load and optimization take similar times, and jobs reach the nodes unevenly.
-const JOBS_PER_NODE: usize = 4;
+/// A worker writes two outputs at once, while two more wait for their search nodes.
+const JOBS_PER_WORKER: usize = 4;
+/// A search node indexes several outputs at once, and busy workers take as long to write them.
+const JOBS_PER_SEARCH_NODE: usize = 8;
 
 /// What one compaction rewrites.
 struct Targets {
@@ -126,17 +129,14 @@ impl TableWriter {
     /// A job occupies one worker, and then one node of each search group, which loads and indexes its
     /// output. Both limit their own work, so further jobs only keep them from idling.
     fn count_concurrent_jobs(&self) -> usize {
-        let node_count =
-            self.context.preloader.count_group_nodes().min(self.list_rewriters().len());
-        (JOBS_PER_NODE * node_count).max(1)
+        let search_node_count = self.context.preloader.count_group_nodes();
+        (JOBS_PER_SEARCH_NODE * search_node_count)
+            .min(JOBS_PER_WORKER * self.list_rewriters().len())
+            .max(1)
     }
 
     /// Returns when the segments that `policy` selects in the head are no longer in it.
-    pub(crate) async fn run_compaction(
-        &self,
-        table: TableSelector<'_>,
-        policy: Policy,
-    ) -> Result<()> {
+    async fn run_compaction(&self, table: TableSelector<'_>, policy: Policy) -> Result<()> {
         self.run_rounds(table, &Targets::new(policy), None).await
     }
 

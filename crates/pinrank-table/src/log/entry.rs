@@ -134,6 +134,16 @@ impl LogEntry {
             + usize::from(self.dropped_blobs.is_some())
     }
 
+    /// Returns the encoded size of the deleted and the patched positions.
+    pub(crate) fn count_position_bytes(&self) -> usize {
+        let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
+        let deleted = self.deleted_rows.iter().map(|(_, positions)| positions);
+        deleted
+            .chain(patches.map(|patch| &patch.positions))
+            .map(RoaringBitmap::serialized_size)
+            .sum()
+    }
+
     /// Iterates over the patch, key, bar and index files that the entry names, with repetitions.
     pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);

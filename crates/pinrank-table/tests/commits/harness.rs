@@ -103,6 +103,8 @@ impl Cluster {
             taken_row_count: AtomicU64::new(0),
             preloaded_patch_count: AtomicU64::new(0),
             is_full: AtomicBool::new(false),
+            max_row_count: AtomicU64::new(u64::MAX),
+            capacity_delay_ms: AtomicU64::new(0),
             preload_started: Notify::new(),
             read_started: Notify::new(),
         });
@@ -464,6 +466,9 @@ pub struct InstrumentedSource {
     pub preloaded_patch_count: AtomicU64,
     /// Whether the capacity check fails.
     pub is_full: AtomicBool,
+    /// The capacity check refuses a larger table.
+    pub max_row_count: AtomicU64,
+    pub capacity_delay_ms: AtomicU64,
     preload_started: Notify,
     read_started: Notify,
 }
@@ -558,10 +563,16 @@ impl Preloader for InstrumentedSource {
         &self,
         _: TableId,
         _: &TableSchema,
-        _: &[SegmentRef],
-        _: &[SegmentRef],
+        retained: &[SegmentRef],
+        added: &[SegmentRef],
     ) -> Result<()> {
-        match self.is_full.load(Ordering::Relaxed) {
+        let delay_ms = self.capacity_delay_ms.load(Ordering::Relaxed);
+        if delay_ms > 0 {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+        let row_counts = retained.iter().chain(added).map(|segment| u64::from(segment.row_count));
+        let is_too_large = row_counts.sum::<u64>() > self.max_row_count.load(Ordering::Relaxed);
+        match is_too_large || self.is_full.load(Ordering::Relaxed) {
             true => Err(Error::invalid_argument("the search nodes are full")),
             false => Ok(()),
         }

@@ -2,6 +2,7 @@
 
 mod barred_ids;
 mod benchmarks;
+mod bulk_loads;
 mod compaction;
 mod erasures;
 mod feeds;
