@@ -18,8 +18,10 @@ const RENEWALS_PER_TTL: u32 = 5;
 impl Client {
     /// Attaches to an existing lease, for example after a restart, and renews it from now on.
     pub async fn open_snapshot(&self, lease: LeaseId) -> Result<Snapshot> {
-        self.call_action(&RenewLease { lease }).await?;
-        Ok(Snapshot::new(self.clone(), self.call_action(&DescribeLease { lease }).await?))
+        let (renew, describe) = (RenewLease { lease }, DescribeLease { lease });
+        let (renewal, description) =
+            tokio::join!(self.call_action(&renew), self.call_action(&describe));
+        Ok(Snapshot::new(self.clone(), renewal.and(description)?))
     }
 
     /// Like [`Client::open_snapshot`], for the [`Snapshot::description`] of another process. The

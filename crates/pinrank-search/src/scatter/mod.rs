@@ -17,6 +17,7 @@ mod remote_node;
 mod replica_choice;
 mod reply_budget;
 mod routes;
+mod row_count;
 mod rows;
 #[cfg(test)]
 mod tests;

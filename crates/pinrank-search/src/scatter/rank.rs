@@ -150,8 +150,11 @@ impl SearchCluster {
         let request = &Arc::new(request);
         let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
         let shards = &self.state.shard_maps.get_shards(snapshot).shards;
-        let policy_key = (snapshot.id.table_id, k.ilog2(), request.priority);
-        let create_policy = || Arc::new(QuotaPolicy::new(k, request.priority).into());
+        // A batch's first row waits for a single query, which avoids a second round like a search.
+        let quota_priority =
+            if query_count == 1 { Priority::Interactive } else { request.priority };
+        let policy_key = (snapshot.id.table_id, k.ilog2(), quota_priority);
+        let create_policy = || Arc::new(QuotaPolicy::new(k, quota_priority).into());
         let shared_policy = self.state.quota_policies.get_with(policy_key, create_policy);
         let policy = *shared_policy.lock();
         let attaches_columns = self.can_attach_columns(request, k);

@@ -26,7 +26,7 @@ const REPLY_BYTES: usize = 256 << 10;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Larger requests get messages of their own, so that interactive ones do not wait for them.
 const MAX_SHARED_ID_COUNT: usize = 4096;
-const MAX_SHARED_PREDICATE_BYTES: usize = 32 << 10;
+pub(super) const MAX_SHARED_PREDICATE_BYTES: usize = 32 << 10;
 
 #[async_trait]
 impl RowSource for SearchCluster {
@@ -193,7 +193,7 @@ impl SearchCluster {
         (blob_bytes / snapshot.summary.row_count.max(1)) as usize
     }
 
-    async fn match_live_rows(
+    pub(super) async fn match_live_rows(
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],

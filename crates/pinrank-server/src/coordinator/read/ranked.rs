@@ -25,6 +25,9 @@ use pinrank_search::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_
 /// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
 /// that competes with other rankings, because its first rows would otherwise wait for all of them.
 const FIRST_GROWING_SLICE_LENGTH: usize = 2;
+/// Search nodes scan the smallest batch requests first, so this slice waits for no later slice of
+/// another batch. See journal/first-row.md.
+const FIRST_BATCH_SLICE_LENGTH: usize = 1;
 const MAX_GROWING_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;
@@ -118,7 +121,8 @@ impl SliceRows {
 }
 
 impl RankedRows {
-    /// Ranks the first slice of `request`, which has `vectors` and `k`, unless `first_ranking` is it.
+    /// Ranks the first slice of `request`, which has `vectors` and `k`, unless `first_ranking` is it
+    /// or the request only asks for its row counts.
     pub async fn open(
         search: SearchCluster,
         snapshot: Arc<Snapshot>,
@@ -160,6 +164,14 @@ impl RankedRows {
             search.max_slice_blob_bytes(),
             k.saturating_mul(row_blob_bytes),
         );
+        let first_growing_slice_length = match priority {
+            Priority::Interactive => FIRST_GROWING_SLICE_LENGTH,
+            Priority::Batch => FIRST_BATCH_SLICE_LENGTH,
+        };
+        let known_row_count = match (range.is_empty(), min_score, &first_ranking) {
+            (true, None, None) => search.find_row_count(&snapshot, filter.as_deref(), k).await?,
+            _ => None,
+        };
         let mut slices = Slices {
             search,
             snapshot,
@@ -171,10 +183,14 @@ impl RankedRows {
             filter,
             columns: columns.into(),
             priority,
-            next_growing_slice_length: starts_short.then_some(FIRST_GROWING_SLICE_LENGTH),
+            next_growing_slice_length: starts_short.then_some(first_growing_slice_length),
             max_growing_slice_length,
             resident: VecDeque::new(),
         };
+        if let Some(count) = known_row_count {
+            let (slices, row_counts) = (Mutex::new(slices), vec![count as u64; total_query_count]);
+            return Ok(Self { slices, rows_per_query: Some(count), row_counts, end_offset });
+        }
         let first_slice = match first_ranking {
             Some(ranking) => slices.insert_first_slice(ranking),
             None => slices.start_slice(first_query..end_query),
@@ -251,8 +267,8 @@ impl Slices {
         }
         let length = match &mut self.next_growing_slice_length {
             Some(length) => {
-                let next_length =
-                    (*length * SLICE_GROWTH_FACTOR).min(self.max_growing_slice_length);
+                let next_length = (SLICE_GROWTH_FACTOR * FIRST_GROWING_SLICE_LENGTH.max(*length))
+                    .min(self.max_growing_slice_length);
                 std::mem::replace(length, next_length)
             }
             None if query_count > MAX_LAST_SLICE_ROW_COUNT / self.k => {

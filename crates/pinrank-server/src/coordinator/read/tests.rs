@@ -76,12 +76,39 @@ async fn stream_finishes_while_the_catalog_refuses_writes() {
 }
 
 #[tokio::test]
+async fn batch_ranks_nothing_for_its_plan_and_one_query_for_its_first_block() {
+    let (mut cluster, mut router) = (TestCluster::start().await, Router::new());
+    let (sender, mut parts) = tokio::sync::mpsc::unbounded_channel();
+    add_mock_route::<RankRows, _>(&mut router, move |part| {
+        sender.send((part.operation.queries.len(), part.operation.quota)).unwrap();
+        std::future::pending()
+    });
+    cluster.add_mock_node(0, router).await;
+    let vectors = Some(TestTable::create_random(&cluster, &[10]).await.generate_vectors(20));
+    let columns = Some(vec!["embedding".to_owned()]);
+    let request = ReadRequest { scan: false, vectors, columns, ..create_scan() };
+    let (coordinator, _, caller) = create_coordinator(&cluster, &create_config());
+    for (k, expected_count) in [(7, 7), (50, 10)] {
+        let plan =
+            coordinator.describe_result(&caller, ReadRequest { k: Some(k), ..request.clone() });
+        let plan = timeout(TEST_TIMEOUT, plan).await.unwrap().unwrap();
+        assert_eq!(plan.row_counts(), [expected_count; 20]);
+    }
+    tokio::select! {
+        _ = coordinator.open_stream(&caller, ReadRequest { k: Some(7), ..request }, true) => panic!(),
+        part = parts.recv() => assert_eq!(part, Some((1, 7))),
+    }
+}
+
+#[tokio::test]
 async fn cancelled_flight_plan_releases_its_lease() {
     let (mut cluster, mut router) = (TestCluster::start().await, Router::new());
     add_mock_route::<RankRows, _>(&mut router, |_| std::future::pending());
     cluster.add_mock_node(0, router).await;
     let vectors = Some(TestTable::create_random(&cluster, &[10]).await.generate_vectors(1));
-    let request = ReadRequest { scan: false, vectors, k: Some(1), ..create_scan() };
+    // Only a ranking gives the row counts of a search with a `min_score`.
+    let (k, min_score) = (Some(1), Some(0.0));
+    let request = ReadRequest { scan: false, vectors, k, min_score, ..create_scan() };
     let (coordinator, _, caller) = create_coordinator(&cluster, &create_config());
     let caller = Caller { role: Role::Admin, ..caller };
     let wait_for_lease_count = async |expected_count| {
