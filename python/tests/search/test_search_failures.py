@@ -229,17 +229,20 @@ class Proxy:
     def __init__(self, port):
         self.port, self.listener = port, socket.create_server(("127.0.0.2", port))
         self.blocked_process, self.connections = None, []
+        self.drops_bytes, self.silent_sources = False, set()
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
-    def block_process(self, process_id):
-        """Close the present and future connections of that process."""
-        self.blocked_process = psutil.Process(process_id)
-        self.close_blocked_connections(list(self.connections))
+    def block_process(self, process_id, drops_bytes=False):
+        """Close the present and future connections of that process, or drop their bytes."""
+        self.drops_bytes, self.blocked_process = drops_bytes, psutil.Process(process_id)
+        self.block_connections(list(self.connections))
 
-    def close_blocked_connections(self, connections):
+    def block_connections(self, connections):
         addresses = [tuple(item.laddr) for item in self.blocked_process.net_connections("tcp4")]
         for source, address in connections:
-            if address in addresses:
+            if address in addresses and self.drops_bytes:
+                self.silent_sources.add(source)
+            elif address in addresses:
                 with suppress(OSError):
                     source.shutdown(socket.SHUT_RDWR)
 
@@ -248,7 +251,7 @@ class Proxy:
             while connection := self.listener.accept():
                 self.connections.append(connection)
                 if self.blocked_process:
-                    self.close_blocked_connections([connection])
+                    self.block_connections([connection])
                 threading.Thread(
                     target=self.forward_bytes, args=connection[:1], daemon=True
                 ).start()
@@ -258,7 +261,8 @@ class Proxy:
             while readable := select.select([source, node], [], [])[0]:
                 if not (data := readable[0].recv(1 << 20)):
                     return
-                (node if readable[0] is source else source).sendall(data)
+                if source not in self.silent_sources:
+                    (node if readable[0] is source else source).sendall(data)
 
 
 def test_controller_that_is_cut_off_from_search_nodes_resigns(archive):
@@ -283,3 +287,32 @@ def test_controller_that_is_cut_off_from_search_nodes_resigns(archive):
             wait_until(archive.is_settled)
             statuses = archive.list_search_statuses().values()
             assert all(item["owned_segment_count"] for item in statuses)
+
+
+@pytest.mark.parametrize("blocked_index", [0, 1])
+def test_requests_avoid_a_coordinator_that_is_cut_off_from_search_nodes(archive, blocked_index):
+    cluster = archive.cluster
+    nodes = [archive.start_search_node("--advertise=127.0.0.2") for _ in range(2)]
+    with ExitStack() as stack:
+        proxies = [Proxy(node.port) for node in nodes]
+        for proxy in proxies:
+            stack.enter_context(proxy.listener)
+        archive.load_tables(nodes)
+        # It has the same roles as the first node, so each of them coordinates some of the tables.
+        other = Node(cluster, "other", "--roles=coordinator,fetch")
+        wait_until(other.is_ready)
+        writer_tables = archive.tables
+        cluster.urls = [*cluster.urls, f"grpc://127.0.0.1:{other.port}"]
+        client = cluster.connect_client()
+        archive.tables = [client.open_table(table.name) for table in writer_tables]
+        process_id = [cluster.nodes[0]["pid"], other.process.pid][blocked_index]
+        for proxy in proxies:
+            proxy.block_process(process_id, drops_bytes=True)
+        # A request that waits for the cut-off coordinator takes 30 s.
+        with ThreadPoolExecutor(TABLE_COUNT + 1) as executor:
+            futures = [executor.submit(table.take_down, [0], reason="") for table in writer_tables]
+            for future in futures:
+                assert future.result(timeout=20).row_count == 1
+            for table in archive.tables:
+                result = executor.submit(table.search, VECTORS[0], k=5).result(timeout=20)
+                assert 0 not in result.to_arrow()["id"].to_pylist()

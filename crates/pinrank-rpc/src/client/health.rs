@@ -50,11 +50,15 @@ impl RpcClient {
         self.start_probe(address, &peer);
     }
 
+    /// Returns whether the peer has answered some call since `time`.
+    pub fn has_replied_since(&self, address: &str, time: Instant) -> bool {
+        self.get_peer(address).health.lock().has_replied_since(time)
+    }
+
     /// Pings the peer unless it has answered some call since `time`.
     pub fn probe_if_silent_since(&self, address: &str, time: Instant) {
-        let peer = self.get_peer(address);
-        if !peer.health.lock().has_replied_since(time) {
-            self.start_probe(address, &peer);
+        if !self.has_replied_since(address, time) {
+            self.start_probe(address, &self.get_peer(address));
         }
     }
 

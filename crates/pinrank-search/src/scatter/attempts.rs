@@ -150,6 +150,15 @@ impl NodeChooser<'_> {
         Some(self.create_attempts(shard_indexes.iter().map(choose).collect::<Option<_>>()?))
     }
 
+    /// Returns attempts on one more replica of each shard that has a responsive one.
+    pub fn plan_duplicates(&self) -> Vec<Attempt> {
+        let choose = |index| Some((index, self.choose_owner(index)?));
+        let choices = (0..self.shards.len()).filter_map(choose);
+        self.create_attempts(
+            choices.filter(|(_, choice)| choice.1 == Availability::Ready).collect(),
+        )
+    }
+
     fn create_attempts(&self, choices: Vec<(usize, Choice)>) -> Vec<Attempt> {
         let nodes = &self.routes.nodes;
         let mut attempts: Vec<Option<Attempt>> = nodes.iter().map(|_| None).collect();

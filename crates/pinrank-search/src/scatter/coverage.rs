@@ -1,7 +1,7 @@
 //! Runs one request on search nodes until each of its shards is covered.
 //!
-//! Work is repeated in only three cases: a node refused it, a node is late and the hedge budget
-//! allows it, or a node is presumed dead. See journal/search-routing.md.
+//! Work is repeated in only four cases: a node refused it, a node is late and the hedge budget allows
+//! it, a node is presumed dead, or it is a cheap lookup of a write. See journal/search-routing.md.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -43,6 +43,8 @@ pub(super) struct ScatterRequest<'a> {
     pub snapshot: &'a Snapshot,
     pub shards: &'a [Shard],
     pub traffic_class: TrafficClass,
+    /// Whether each shard goes to its two fastest replicas at once. See journal/takedown-waits.md.
+    pub is_duplicated: bool,
 }
 
 /// The output of one part. Replies may overlap, and are then equal on the shards that they share.
@@ -117,6 +119,10 @@ impl<O: Operation> Scatterer<O> {
         let mut check_timer = pin!(sleep_until(
             start_time + traffic_class.get_lateness_margin().min(CHECK_INTERVALS.1)
         ));
+        if progress.request.is_duplicated && !self.prefers_first_group {
+            self.assign_shards(&mut progress)?;
+            self.add_duplicates(&mut progress)?;
+        }
         loop {
             self.assign_shards(&mut progress)?;
             let new_attempts = &progress.attempts[deliveries.count_parts()..];
@@ -184,11 +190,11 @@ impl<O: Operation> Scatterer<O> {
         let costs = if self.prefers_first_group {
             routes.group_indexes.iter().map(|&group_index| group_index as f64).collect()
         } else {
-            // A take or a lookup does not wait in the queue.
-            let is_queued =
-                matches!(request.traffic_class, TrafficClass::Search | TrafficClass::BulkScan);
+            // A take or a lookup does not wait in the queue, but the delays also show which nodes stall.
+            let uses_loads = request.is_duplicated
+                || matches!(request.traffic_class, TrafficClass::Search | TrafficClass::BulkScan);
             let loads = (routes.nodes.iter())
-                .map(|node| if is_queued { node.get_load(now) } else { NodeLoad::default() });
+                .map(|node| if uses_loads { node.get_load(now) } else { NodeLoad::default() });
             compute_node_costs(&loads.collect_vec(), &routes.group_indexes, draw_number)
         };
         let mut loading_nodes = BTreeMap::<_, Vec<_>>::new();
@@ -218,6 +224,14 @@ impl<O: Operation> Scatterer<O> {
             progress.attempts.extend(attempts);
             progress.unassigned = shard_indexes;
         }
+        Ok(())
+    }
+
+    /// Repeats each first attempt on responsive replicas. The request relies only on the first ones.
+    fn add_duplicates(&self, progress: &mut Progress<O::Output>) -> Result<()> {
+        let mut duplicates = self.create_chooser(progress)?.plan_duplicates();
+        duplicates.iter_mut().for_each(|attempt| attempt.state = AttemptState::Replaced);
+        progress.attempts.extend(duplicates);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ mod metrics;
 mod preload;
 mod quota;
 mod rank;
+mod reachability;
 mod remote_node;
 mod replica_choice;
 mod reply_budget;
@@ -55,6 +56,8 @@ const MAX_CAPACITY_COUNT: u64 = 10_000;
 #[derive(Clone)]
 pub struct SearchCluster {
     state: Arc<ClusterState>,
+    /// Whether small lookups go to two replicas at once.
+    duplicates_lookups: bool,
 }
 
 struct ClusterState {
@@ -109,7 +112,13 @@ impl SearchCluster {
             catalog,
             routes,
         };
-        Self { state: Arc::new(state) }
+        Self { state: Arc::new(state), duplicates_lookups: false }
+    }
+
+    /// Returns a clone for the lookups of writes. Those are few, and any of them may be a takedown, so
+    /// the cheap ones do not wait for a slow replica.
+    pub fn for_writes(&self) -> Self {
+        Self { duplicates_lookups: true, ..self.clone() }
     }
 
     /// Returns [`crate::RoutingConfig::max_slice_blob_bytes`].

@@ -351,7 +351,12 @@ impl SearchCluster {
         let is_interactive = request.priority == Priority::Interactive;
         let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
         let traffic_class = if is_small { TrafficClass::Search } else { TrafficClass::BulkScan };
-        let scatter_request = ScatterRequest { snapshot: &request.snapshot, shards, traffic_class };
+        let scatter_request = ScatterRequest {
+            snapshot: &request.snapshot,
+            shards,
+            traffic_class,
+            is_duplicated: false,
+        };
         let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;
         let create_hits = |Reply { shard_indexes, output }| {
             let (query_indexes, (quota, attached_count)) =

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{Error, FileId, Result, TableSchema};
+use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -27,9 +27,15 @@ const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Larger requests get messages of their own, so that interactive ones do not wait for them.
 const MAX_SHARED_ID_COUNT: usize = 4096;
 pub(super) const MAX_SHARED_PREDICATE_BYTES: usize = 32 << 10;
+/// Two replicas get a write's take of at most this size, and its predicate, which is parsed inline.
+const MAX_DUPLICATED_BYTES: usize = 8 << 10;
 
 #[async_trait]
 impl RowSource for SearchCluster {
+    async fn wait_until_reachable(&self) {
+        self.wait_for_owners().await
+    }
+
     async fn find_rows(
         &self,
         snapshot: &Snapshot,
@@ -105,7 +111,8 @@ impl RowSource for SearchCluster {
             )
         };
         let traffic_class = if is_small { TrafficClass::IdLookup } else { TrafficClass::BulkScan };
-        let request = ScatterRequest { snapshot, shards, traffic_class };
+        let is_duplicated = self.duplicates_lookups && is_small;
+        let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
         let replies = self.state.id_lookups.cover_shards(request, create_part).await?;
         let sort_rows = move || {
             Ok(replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup())
@@ -238,7 +245,10 @@ impl SearchCluster {
             TrafficClass::WritePredicate => &self.state.write_predicates,
             _ => &self.state.finds,
         };
-        let request = ScatterRequest { snapshot, shards, traffic_class };
+        let is_duplicated = self.duplicates_lookups
+            && traffic_class == TrafficClass::WritePredicate
+            && matches!(selector, RowSelector::Predicate(text) if is_cheap(text, &snapshot.schema));
+        let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
         let mut matches = vec![RoaringBitmap::new(); segments.len()];
         for reply in scatterer.cover_shards(request, create_part).await? {
             for (index, positions) in
@@ -283,7 +293,9 @@ impl SearchCluster {
             addresses.len(),
             if is_bulk { TrafficClass::BulkLookup } else { TrafficClass::Lookup },
         );
-        let request = ScatterRequest { snapshot, shards: &shards, traffic_class };
+        let is_duplicated =
+            self.duplicates_lookups && !is_bulk && row_count * row_bytes <= MAX_DUPLICATED_BYTES;
+        let request = ScatterRequest { snapshot, shards: &shards, traffic_class, is_duplicated };
         let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_bulk_computation(is_bulk, move || {
@@ -308,6 +320,14 @@ impl SearchCluster {
         })
         .await
     }
+}
+
+/// Returns whether search nodes can evaluate `predicate` on filter codes alone. Another one can keep
+/// a whole group busy for seconds.
+fn is_cheap(predicate: &str, schema: &TableSchema) -> bool {
+    predicate.len() <= MAX_DUPLICATED_BYTES
+        && Predicate::parse(predicate, schema)
+            .is_ok_and(|predicate| predicate.split_key_conjuncts().1.is_none())
 }
 
 /// Returns the mean size of `columns` of a row, at least 1. All narrow columns count as selected.

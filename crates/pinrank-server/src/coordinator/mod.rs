@@ -91,7 +91,7 @@ impl Coordinator {
             membership: context.membership.clone(),
             rpc_client: context.rpc_client.clone(),
             secret: context.authenticator.secret().clone(),
-            row_source: Arc::new(search.clone()),
+            row_source: Arc::new(search.for_writes()),
             preloader: Arc::new(search.clone()),
             max_forwarded_row_count: compute_max_row_count(),
         });

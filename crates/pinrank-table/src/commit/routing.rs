@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
@@ -23,7 +24,7 @@ use super::forwarded_rows::ReserveRows;
 use super::idempotency::fence::is_final_refusal;
 use super::idempotency::request_log::mark_outcome_unknown;
 use super::request::{WriteClass, WriteRequest};
-use super::{Mutation, TableWriter, metrics};
+use super::{Mutation, TableWriter, WriterContext, metrics};
 
 /// Probes normally detect a failed coordinator long before this timeout.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -51,7 +52,7 @@ impl<const IS_BULK: bool> Request for ExecuteWrite<IS_BULK> {
     type Response = Result<Acknowledgment>;
 }
 
-/// Succeeds once the node has read the catalog. Unlike a ping, it fails as soon as a commit would.
+/// Calls [`TableWriter::probe_dependencies`]. Unlike a ping, it fails as soon as a commit would.
 #[derive(Serialize, Deserialize)]
 struct ProbeWriter {}
 
@@ -79,11 +80,18 @@ impl TableWriter {
             let writer = writer.clone();
             async move { writer.forwarded_rows.reserve_rows(request).await }
         });
-        let catalog = self.context.tables.catalog().clone();
+        let writer = self.clone();
         router.add(move |ProbeWriter {}| {
-            let catalog = catalog.clone();
-            async move { catalog.get_revision().await.map(drop) }
+            let writer = writer.clone();
+            async move { writer.probe_dependencies().await }
         });
+    }
+
+    /// Succeeds once this node has read the catalog and reaches the search nodes.
+    pub async fn probe_dependencies(&self) -> Result<()> {
+        let WriterContext { tables, row_source, .. } = &self.context;
+        let reachability = row_source.wait_until_reachable().map(Ok);
+        tokio::try_join!(tables.catalog().get_revision(), reachability).map(drop)
     }
 
     /// Returns whether this node maintains the table.
@@ -200,7 +208,7 @@ impl TableWriter {
         request: &Arc<WriteRequest>,
     ) -> Result<Acknowledgment> {
         let Some(address) = address else {
-            return futures::FutureExt::boxed(self.execute_request(request)).await;
+            return self.execute_request(request).boxed().await;
         };
         record_note(format_args!("forwarded to {address}"));
         let (rpc_client, is_bulk) = (&self.context.rpc_client, has_many_ids(&request.mutation));
@@ -244,14 +252,12 @@ impl TableWriter {
         }
     }
 
-    /// Returns whether the node at `address`, or this one, reads the catalog within `limit`.
+    /// Returns whether the node at `address`, or this one, passes a probe within `limit`.
     async fn probe_writer(&self, address: Option<&str>, limit: Duration) -> bool {
-        let context = &self.context;
+        let rpc_client = &self.context.rpc_client;
         match address {
-            Some(address) => context.rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok(),
-            None => {
-                matches!(timeout(limit, context.tables.catalog().get_revision()).await, Ok(Ok(_)))
-            }
+            Some(address) => rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok(),
+            None => matches!(timeout(limit, self.probe_dependencies()).await, Ok(Ok(()))),
         }
     }
 
@@ -270,7 +276,7 @@ impl TableWriter {
         }
     }
 
-    /// Returns once none of this node's own catalog reads has been late for `duration`.
+    /// Returns once none of this node's own probes has been late for `duration`.
     async fn wait_on_responsive_link(&self, duration: Duration) {
         let mut start_time = Instant::now();
         while start_time.elapsed() < duration {

@@ -1,23 +1,28 @@
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::future::join3;
+use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode};
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
+use pinrank_table::{RowAddress, RowSource};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::protocol::{
-    Operation, Part, PartMessage, RankRows, Refusal, SegmentSelection, TakeRows,
+    FindIds, FindRows, Operation, Part, PartMessage, RankRows, Refusal, SegmentSelection, TakeRows,
 };
 use crate::scatter::remote_node::Availability;
-use crate::testing::cluster::{TestCluster, add_mock_route, forward_part, wait_until};
+use crate::testing::cluster::{
+    TEST_TIMEOUT, TestCluster, add_mock_route, forward_part, wait_until,
+};
 use crate::testing::table::TestTable;
 
 /// Creates a node that answers pings but no request.
@@ -235,4 +240,50 @@ async fn concurrent_requests_share_a_message_that_is_cancelled_with_them() {
     drop(requests);
     wait_until(|| Arc::strong_count(&part_counts.lock()[0]) == 1).await;
     assert_eq!(*part_counts.lock(), [Arc::new(200)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cheap_lookups_of_writes_reach_two_replicas_at_once() {
+    fn add_recording_route<O: Operation>(router: &mut Router, counter: &Arc<AtomicUsize>) {
+        let counter = counter.clone();
+        add_mock_route::<O, _>(router, move |_| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            pending()
+        });
+    }
+    let (mut cluster, part_count) = (TestCluster::start().await, Arc::default());
+    for group in 0..2 {
+        let mut router = Router::new();
+        add_recording_route::<FindIds>(&mut router, &part_count);
+        add_recording_route::<FindRows>(&mut router, &part_count);
+        add_recording_route::<TakeRows>(&mut router, &part_count);
+        cluster.add_mock_node(group, router).await;
+    }
+    let table = TestTable::create_random(&cluster, &[10]).await;
+    let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
+    let search = cluster.search.for_writes();
+    let address = [RowAddress { segment: segments[0].file.id, position: 0 }];
+    let ids = [1, 2];
+    let mut lookups = pin!(join3(
+        search.find_ids(snapshot, &[], &ids),
+        search.find_written_rows(snapshot, &segments, "bucket = 1"),
+        search.take_rows(snapshot, &address, &[3]),
+    ));
+    // A request that is polled only once sends no hedge.
+    assert!(poll!(&mut lookups).is_pending());
+    wait_until(|| part_count.load(Ordering::Relaxed) == 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_is_cut_off_only_while_no_owner_of_a_shard_answers() {
+    let mut cluster = TestCluster::start().await;
+    let (_silent_listener, silent_address) = bind_loopback();
+    cluster.add_mock_address(0, &silent_address).await;
+    let node = cluster.search.state.routes.get_routes().unwrap().nodes[0].clone();
+    node.rpc_client.mark_suspect(&silent_address);
+    let search = cluster.search.clone();
+    let mut reachability = search.wait_until_reachable();
+    assert!(timeout(Duration::from_millis(200), &mut reachability).await.is_err());
+    let _nodes = cluster.add_nodes(1, Some(1)).await;
+    timeout(TEST_TIMEOUT, reachability).await.unwrap();
 }

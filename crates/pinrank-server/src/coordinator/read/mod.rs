@@ -1,10 +1,10 @@
 //! The life of a read: pin a snapshot, fix the order of its rows, and hand out plan blocks.
 
 mod barred_rows;
-mod catalog_probe;
 mod cursor;
 mod cursors;
 mod excluded_rows;
+mod health_probe;
 mod lease;
 mod opening;
 mod plan;

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{AsArray, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::plan::{
@@ -13,7 +14,7 @@ use pinrank_rpc::plan::{
 };
 use pinrank_rpc::{Caller, ReplySender, Request, Router};
 
-use super::catalog_probe::CatalogProbe;
+use super::health_probe::HealthProbe;
 use super::{MAX_STREAM_BUFFER_BYTES, STREAM_LEASE_POLICY, StreamMemory, count_batch_bytes};
 use crate::coordinator::Coordinator;
 use crate::reply::{attach_guard, estimate_reply_bytes};
@@ -104,8 +105,12 @@ impl PlanService for CallerService {
 
 impl Coordinator {
     pub(in crate::coordinator) fn add_read_routes(self: &Arc<Self>, router: &mut Router) {
-        let probe = CatalogProbe::new(self.context.tables.catalog().clone());
-        router.set_health_check(move || std::future::ready(probe.check_catalog()));
+        let writer = self.writer.clone();
+        let probe = HealthProbe::new(move || {
+            let writer = writer.clone();
+            async move { writer.probe_dependencies().await }.boxed()
+        });
+        router.set_health_check(move || std::future::ready(probe.check_health()));
         let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
         router.add_streaming(move |request, _, replies: ReplySender<OpenRead>| {
             let coordinator = opener.clone();

@@ -40,6 +40,9 @@ impl RowAddress {
 /// Reads rows of a committed snapshot, with its patches applied.
 #[async_trait]
 pub trait RowSource: Send + Sync + 'static {
+    /// Returns once this node reaches the nodes that serve the rows.
+    async fn wait_until_reachable(&self) {}
+
     /// Returns, for each of `segments`, the positions of the live rows that `selector` matches.
     /// The IDs of a selector are sorted and unique.
     async fn find_rows(
