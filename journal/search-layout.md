@@ -120,7 +120,7 @@ The stored owners keep their format, so nodes of 0.2.0 route by them. The planne
 
 **The price is more moves.** A ninth node in a group moves 45 of 160 segments, against 15 to 18. Four slow nodes among 48 move 112 replicas, against 20. With a threshold of 8%, noise alone moved 85 in that test, so
 new cuts must gain 15%. Weighted arcs still pay: in the throwaway model they lowered the p99 with slowed nodes from 53 to 44 ms and with mixed processors from 55 to 38, though under steal only the parts, from 1.17 to 1.10.
-Cuts that stay near the present ones would move fewer shards, and were not built.
+[Cuts that stay near the present ones](placement-stability.md) came later.
 
 ## Failures
 

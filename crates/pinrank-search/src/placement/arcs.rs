@@ -14,10 +14,14 @@ use pinrank_table::SHARD_COUNT;
 
 use super::assignment::{Group, Layout, ShardArc};
 use super::planner::ClusterView;
+use super::relief::relieve_arcs;
 
 /// Balance alone changes the cuts only if they make the slowest node this many times slower than new
 /// cuts would, beyond the error of its weight. New cuts move many shards, and searches even out less.
 const MIN_GAIN: f64 = 1.15;
+/// A change for balance leaves a node up to this many times the time of the best cuts, so that its
+/// neighbours can take what an overloaded one gives up.
+const RELIEF_TOLERANCE: f64 = 1.05;
 /// A weight counts as the group's median if it is within this factor of it, beyond its error. So the
 /// arcs of equal nodes are equal, and those of different groups stay aligned.
 const WEIGHT_TOLERANCE: f64 = 1.03;
@@ -42,9 +46,7 @@ pub(super) fn update_arcs(
         if arcs.len() < group.members.len() || !covered.eq(0..SHARD_COUNT) {
             arcs = cutter.cut_ring();
         } else if group.members.keys().all(|&node| view.is_live(node)) {
-            arcs = Some(cutter.cut_ring())
-                .filter(|next| cutter.is_better(next, &arcs))
-                .unwrap_or(arcs);
+            arcs = cutter.improve_arcs(arcs);
         }
         let targets = list_holders(&arcs).into_iter().flatten().collect();
         all_targets.push(targets);
@@ -207,24 +209,49 @@ impl<'a> Cutter<'a> {
         }))
     }
 
-    /// Returns whether `next` is worth the moves from `current`.
-    fn is_better(&self, next: &Arcs, current: &Arcs) -> bool {
+    fn get_load(&self, ShardArc { start, length }: ShardArc) -> f64 {
+        self.load_sums[start + length] - self.load_sums[start]
+    }
+
+    /// Returns the greatest weight that the error of a member's speed allows.
+    fn get_max_weight(&self, node: NodeId) -> f64 {
+        self.group.members[&node] * get_uncertainty(self.view, node)
+    }
+
+    /// Returns `current`, unless other arcs are worth their moves.
+    fn improve_arcs(&self, current: Arcs) -> Arcs {
         let measure_slowest = |arcs: &Arcs, get_weight: &dyn Fn(NodeId) -> f64| {
-            let loads = arcs.iter().map(|&(node, ShardArc { start, length })| {
-                (self.load_sums[start + length] - self.load_sums[start]) / get_weight(node)
-            });
-            loads.fold(0.0, f64::max)
+            let times = arcs.iter().map(|&(node, arc)| self.get_load(arc) / get_weight(node));
+            times.fold(0.0, f64::max)
         };
-        let members = &self.group.members;
-        let current_time =
-            measure_slowest(current, &|node| members[&node] * get_uncertainty(self.view, node));
-        let next_time = measure_slowest(next, &|node| self.weights[&node]);
+        let (members, best) = (&self.group.members, self.cut_ring());
+        let current_time = measure_slowest(&current, &|node| self.get_max_weight(node));
+        let best_time = measure_slowest(&best, &|node| self.weights[&node]);
         // Smaller gains come and go with the rounding to whole shards.
         let min_decrease =
             self.max_shard_load / 2.0 * members.len() as f64 / members.values().sum::<f64>();
-        let is_faster = current_time > (MIN_GAIN * next_time).max(next_time + min_decrease);
-        let [next_count, current_count] = [next, current].map(|arcs| self.count_shared_zones(arcs));
-        is_faster || next_count == 0 && current_count > 0
+        if current_time > (MIN_GAIN * best_time).max(best_time + min_decrease) {
+            let relieved = self.relieve_members(current, RELIEF_TOLERANCE * best_time);
+            let rank_arcs = |arcs: &Arcs| (self.count_shared_zones(arcs), self.rank_by_moves(arcs));
+            return relieved.filter(|arcs| rank_arcs(arcs) < rank_arcs(&best)).unwrap_or(best);
+        }
+        let separates_zones =
+            self.count_shared_zones(&best) == 0 && self.count_shared_zones(&current) > 0;
+        if separates_zones { best } else { current }
+    }
+
+    /// Shifts the cuts near the members that certainly need over `max_time`. One that only may, as
+    /// during a short slowdown, keeps its load and gets no more.
+    fn relieve_members(&self, mut arcs: Arcs, max_time: f64) -> Option<Arcs> {
+        arcs.sort_by_key(|(_, arc)| (arc.start, arc.length));
+        let get_max_load = |&(node, arc): &(NodeId, ShardArc)| {
+            let load = self.get_load(arc);
+            let is_tolerated = load <= max_time * self.get_max_weight(node);
+            (max_time * self.weights[&node]).max(if is_tolerated { load } else { 0.0 })
+        };
+        let max_loads = arcs.iter().map(get_max_load).collect_vec();
+        let (nodes, arcs): (Vec<_>, _) = arcs.into_iter().unzip();
+        Some(nodes.into_iter().zip(relieve_arcs(arcs, &max_loads, &self.load_sums)?).collect())
     }
 
     /// The best arcs keep the most load where it is, and then the most shards.

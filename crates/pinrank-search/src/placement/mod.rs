@@ -12,6 +12,7 @@ mod drain;
 mod members;
 mod moves;
 mod planner;
+mod relief;
 mod shards;
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::continue_request;
@@ -80,14 +80,24 @@ impl Preloader for SearchCluster {
             (HashSet::new(), HashSet::new(), Instant::now());
         // A shard can get another owner during a long load.
         while let Ok(routes) = self.state.routes.get_routes() {
-            let loads = (added.iter())
+            // The target of a move may be the owner by the time of the commit. Only a compaction waits
+            // for it, because it does not serve new rows yet.
+            let (loads, target_loads): (Vec<_>, Vec<_>) = (added.iter())
                 .flat_map(|&segment| {
-                    routes.list_owners(segment.shard).map(move |owner| (owner, segment))
+                    routes.list_holders(segment.shard).map(move |node| (node, segment))
                 })
-                .filter(|(owner, segment)| {
-                    requested.insert((routes.nodes[*owner].id, segment.file.id))
+                .map(|(node, segment)| {
+                    let is_awaited = readiness == Readiness::AllReplicas
+                        || routes.list_owners(segment.shard).contains(&node);
+                    (node, segment, is_awaited)
                 })
-                .collect_vec();
+                .filter(|&(node, segment, is_awaited)| {
+                    requested.insert((routes.nodes[node].id, segment.file.id, is_awaited))
+                })
+                .partition_map(|(node, segment, is_awaited)| match is_awaited {
+                    true => Either::Left((node, segment)),
+                    false => Either::Right((node, segment)),
+                });
             let attempted = HashSet::<_>::from_iter(loads.iter().map(|(_, segment)| *segment));
             let mut unloaded = attempted.clone();
             if unloaded.is_empty() {
@@ -103,6 +113,7 @@ impl Preloader for SearchCluster {
                     load_priority,
                 }
             };
+            drop(start_preloads(&routes, target_loads, create_request));
             let mut calls = start_preloads(&routes, loads, create_request);
             let mut failures = Vec::new();
             let first_loads = async {
@@ -142,7 +153,7 @@ impl Preloader for SearchCluster {
             .iter()
             .filter_map(|&item| Some((snapshot.find_segment(item.0)?.segment.shard, item)));
         let loads = shards
-            .flat_map(|(shard, item)| routes.list_owners(shard).map(move |owner| (owner, item)));
+            .flat_map(|(shard, item)| routes.list_holders(shard).map(move |node| (node, item)));
         start_preloads(&routes, loads.unique().collect(), |files| PreloadPatchFiles {
             schema: snapshot.schema.clone(),
             files,

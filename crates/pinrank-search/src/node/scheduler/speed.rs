@@ -23,8 +23,10 @@ const QUERY_COUNT: usize = 16;
 /// Longer than the time slices in which a host shares a core.
 const SAMPLE_DURATION: Duration = Duration::from_millis(20);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
-/// The samples of 48 s. A shorter slowdown does not pay for moves.
-const WINDOW_SAMPLE_COUNT: usize = 24;
+/// The samples of 90 s. A shorter slowdown does not pay for moves.
+const WINDOW_SAMPLE_COUNT: usize = 45;
+/// A node may be as fast as in its best so many consecutive samples.
+const PERIOD_SAMPLE_COUNT: usize = 8;
 const INITIAL_SAMPLE_COUNT: usize = 3;
 /// The relative deviation of one imaginary sample, so that a few that agree by chance prove little.
 const PRIOR_DEVIATION: f64 = 0.25;
@@ -33,7 +35,7 @@ const PRIOR_DEVIATION: f64 = 0.25;
 #[derive(Clone, Copy)]
 pub(crate) struct SpeedEstimate {
     pub mean: f64,
-    /// Two standard errors, relative to `mean`.
+    /// Relative to `mean`: two standard errors, or the lead of the window's fastest period.
     pub relative_error: f64,
 }
 
@@ -47,13 +49,18 @@ impl SpeedWindow {
         self.0.truncate(WINDOW_SAMPLE_COUNT);
     }
 
-    /// A change of speed raises the error until it has lasted for most of the window.
+    /// A slowdown stays within the error until it has lasted for the whole window, and so does one that
+    /// comes and goes.
     pub fn estimate_speed(&self) -> SpeedEstimate {
         let count = self.0.len() as f64;
         let mean = self.0.iter().sum::<f64>() / count;
         let deviations = self.0.iter().map(|sample| sample / mean - 1.0).chain([PRIOR_DEVIATION]);
         let square_sum: f64 = deviations.map(|deviation| deviation * deviation).sum();
-        SpeedEstimate { mean, relative_error: 2.0 * square_sum.sqrt() / count }
+        let samples = Vec::from_iter(self.0.iter().copied());
+        let period_sums = samples.windows(PERIOD_SAMPLE_COUNT).map(|period| period.iter().sum());
+        let max_speed = period_sums.fold(0.0, f64::max) / PERIOD_SAMPLE_COUNT as f64;
+        let relative_error = (2.0 * square_sum.sqrt() / count).max(max_speed / mean - 1.0);
+        SpeedEstimate { mean, relative_error }
     }
 }
 

@@ -269,8 +269,61 @@ fn only_a_lasting_slowdown_moves_shards_when_samples_are_noisy() {
         println!("moves {moved_counts:?}, imbalance {:.3}", model.measure_imbalance());
         assert!(model.measure_imbalance() < 1.2, "{}", model.measure_imbalance());
     }
-    // The slow nodes have about 26 segments too many, and the other cuts of their groups move too.
-    assert!(matches!(moved_counts[..], [0, 0, 0, 0, 18..=180, 0..=3]), "{moved_counts:?}");
+    // The slow nodes have about 26 segments too many.
+    assert!(matches!(moved_counts[..], [0, 0, 0, 0, 18..=30, 0..=3]), "{moved_counts:?}");
+}
+
+/// Runs 32 nodes in four groups for ten minutes after a quiet start. Returns the number of moved
+/// replicas and the last imbalance.
+fn count_moves_under_steal(
+    seed: u64,
+    mut get_speeds: impl FnMut(&mut StdRng) -> [f64; 32],
+) -> (usize, f64) {
+    let mut model = Model::with_groups((0..32).map(|index| (Some(index % 4), 1.0)), 200);
+    let mut windows = Vec::from_iter((0..32).map(|_| SpeedWindow::default()));
+    let mut rng = StdRng::seed_from_u64(seed);
+    model.run_noisy_rounds(&mut windows, 45, |_| 1.0);
+    let run_round = |_| {
+        let speeds = get_speeds(&mut rng);
+        model.run_noisy_rounds(&mut windows, 1, |index| speeds[index])
+    };
+    ((0..300).map(run_round).sum(), model.measure_imbalance())
+}
+
+#[test]
+fn steal_that_comes_and_goes_moves_nothing() {
+    for seed in 0..3 {
+        // Each node alternately loses 20 to 50% for 10 to 60 s, and nothing for 20 to 120 s.
+        let (mut speeds, mut remaining_counts) = ([1.0; 32], [0; 32]);
+        let get_speeds = |rng: &mut StdRng| {
+            for (speed, count) in speeds.iter_mut().zip(&mut remaining_counts) {
+                if *count == 0 {
+                    (*speed, *count) = match *speed < 1.0 {
+                        true => (1.0, rng.random_range(10..60)),
+                        false => (rng.random_range(0.5..0.8), rng.random_range(5..30)),
+                    };
+                }
+                *count -= 1;
+            }
+            speeds
+        };
+        assert_eq!(count_moves_under_steal(seed, get_speeds).0, 0);
+    }
+}
+
+#[test]
+fn lasting_steal_moves_few_shards() {
+    for seed in 0..3 {
+        // A quarter of the nodes lose 25 to 44%.
+        let mut speeds = None;
+        let get_speeds = |rng: &mut StdRng| {
+            let choose_speed =
+                |index: usize| if index < 8 { rng.random_range(0.56..0.75) } else { 1.0 };
+            *speeds.get_or_insert_with(|| std::array::from_fn(choose_speed))
+        };
+        let (moved_count, imbalance) = count_moves_under_steal(seed, get_speeds);
+        assert!((40..=80).contains(&moved_count) && imbalance < 1.2, "{moved_count} {imbalance}");
+    }
 }
 
 #[test]
@@ -280,7 +333,7 @@ fn a_new_or_slower_node_moves_under_three_times_its_share() {
     // Its share is 18 segments, and then 9 fewer. The other cuts of its group move toward it.
     assert!((18..=48).contains(&model.settle()));
     model.view.live_nodes.get_mut(&node).unwrap().1.speed = 0.5;
-    assert!((8..=26).contains(&model.settle()));
+    assert!((8..=26).contains(&dbg!(model.settle())));
     assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
 }
 

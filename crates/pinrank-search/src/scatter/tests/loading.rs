@@ -7,7 +7,7 @@ use pinrank_catalog::{Membership, NodeInfo, Roles};
 use pinrank_core::{ErrorCode, NodeId};
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
-use pinrank_table::{LogEntry, Preloader, Readiness};
+use pinrank_table::{LogEntry, Preloader, Readiness, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -81,6 +81,34 @@ async fn new_rows_wait_for_one_replica_and_a_compaction_for_all() {
         load_end.cancel();
         timeout(TEST_TIMEOUT, preload).await.unwrap().unwrap();
     }
+}
+
+#[tokio::test]
+async fn target_of_a_move_is_preloaded_and_only_a_compaction_waits_for_it() {
+    let (mut cluster, call_count) = (TestCluster::start().await, Arc::<AtomicUsize>::default());
+    let [mut owner_router, mut target_router] = [Router::new(), Router::new()];
+    owner_router.add(|_: PreloadSegments| async { Ok(()) });
+    cluster.add_mock_node(0, owner_router).await;
+    for report in cluster.mock_reports.lock().values_mut() {
+        report.loaded_shards = ShardId::list_all().collect();
+    }
+    let table = TestTable::create_random(&cluster, &[1; 12]).await;
+    let counter = call_count.clone();
+    target_router.add(move |_: PreloadSegments| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        std::future::pending()
+    });
+    cluster.add_mock_node(0, target_router).await;
+    let get_routes = || cluster.search.state.routes.get_routes().unwrap();
+    wait_until(|| !get_routes().assignment.groups[0].moves.is_empty()).await;
+
+    let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
+    let (table_id, schema) = (snapshot.id.table_id, &snapshot.schema);
+    let preload =
+        |readiness| cluster.search.preload_segments(table_id, schema, &segments, readiness);
+    timeout(TEST_TIMEOUT, preload(Readiness::OneReplica)).await.unwrap().unwrap();
+    assert!(timeout(Duration::from_millis(100), preload(Readiness::AllReplicas)).await.is_err());
+    wait_until(|| call_count.load(Ordering::Relaxed) == 2).await;
 }
 
 #[tokio::test(start_paused = true)]
