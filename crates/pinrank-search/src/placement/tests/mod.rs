@@ -333,7 +333,7 @@ fn a_new_or_slower_node_moves_under_three_times_its_share() {
     // Its share is 18 segments, and then 9 fewer. The other cuts of its group move toward it.
     assert!((18..=48).contains(&model.settle()));
     model.view.live_nodes.get_mut(&node).unwrap().1.speed = 0.5;
-    assert!((8..=26).contains(&dbg!(model.settle())));
+    assert!((8..=26).contains(&model.settle()));
     assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
 }
 
