@@ -49,7 +49,7 @@ pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };
 pub use storage::{PreparedStorage, Storage};
-pub use store::StoreGate;
+pub use store::{StoreGate, open_bucket};
 pub use store_check::CheckedStore;
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

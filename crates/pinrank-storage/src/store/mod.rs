@@ -39,6 +39,7 @@ use self::identity::IDENTITY_PATH;
 pub(crate) use self::interruption::{InterruptionFlag, ReplyHeaders};
 pub(crate) use self::keys::StoreUris;
 use self::keys::find_key_prefix;
+pub use self::s3::open_bucket;
 pub(crate) use self::sharing::StoreComparison;
 pub(crate) use self::signed_client::SignedClient;
 pub(crate) use self::versions::ObjectVersions;

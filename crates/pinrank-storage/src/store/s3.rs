@@ -37,7 +37,13 @@ pub(super) fn parse_settings(
         .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, &value[..])))
 }
 
-/// Returns a client for the whole bucket. `prefix` is for error messages.
+/// Returns a client for the whole bucket, with the S3 settings of `config`. It sends no request.
+/// `prefix` is for error messages.
+pub fn open_bucket(bucket: &str, prefix: &str, config: &StorageConfig) -> Result<AmazonS3> {
+    create_bucket_client(bucket, prefix, config, &StoreGate::default())
+}
+
+/// Like [`open_bucket`], for requests that pass `gate`.
 pub(super) fn create_bucket_client(
     bucket: &str,
     prefix: &str,

@@ -14,6 +14,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
 use super::metadata::is_written_by_export;
+use crate::commands::input::Contents;
 
 pub(super) const CREATED_BY: &str = concat!("pinrank version ", env!("CARGO_PKG_VERSION"));
 const MAGIC: &[u8] = b"PAR1";
@@ -55,15 +56,16 @@ impl Write for HashingFile {
 }
 
 /// Verifies the checksum of a Parquet file, if it has one, and then returns its footer.
-pub fn read_verified_footer(mut file: &File) -> Result<ParquetMetaData> {
+pub fn read_verified_footer(file: &Contents) -> Result<ParquetMetaData> {
     const MESSAGE: &str = "the exported file is corrupt: it does not match its checksum";
     let mut header = [0; HASH_OFFSET + OUT_LEN];
-    let has_checksum =
-        file.read_exact(&mut header).is_ok() && header[MAGIC.len()..].starts_with(LABEL);
+    let has_checksum = file.open_range(0..u64::MAX).read_exact(&mut header).is_ok()
+        && header[MAGIC.len()..].starts_with(LABEL);
     if has_checksum {
         let (prefix, expected_hash) = header.split_at(HASH_OFFSET);
+        let rest = file.with_read_ahead(u64::MAX).open_range(header.len() as u64..u64::MAX);
         let hash =
-            Hasher::new().update(prefix).update(&[0; OUT_LEN]).update_reader(file)?.finalize();
+            Hasher::new().update(prefix).update(&[0; OUT_LEN]).update_reader(rest)?.finalize();
         ensure!(hash == *expected_hash, MESSAGE);
     }
     let footer = ParquetMetaDataReader::new().parse_and_finish(file)?;

@@ -3,7 +3,7 @@
 //! It lies beside the parts of a directory, and inside a single-file export, where no reader looks.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
@@ -20,6 +20,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::Compression;
 use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
+use parquet::file::reader::Length;
 use pinrank_client::Table;
 use pinrank_core::api::TakedownInfo;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,7 @@ use tokio::task::block_in_place;
 use super::checksum::HashingFile;
 use super::metadata::{ExportMetadata, find_entry, is_written_by_export};
 use super::parts::MAX_ROW_GROUP_BYTES;
+use crate::commands::input::{Contents, InputFile};
 
 /// Readers of a directory skip a name with `_`, and the pattern `*.parquet` does not match it.
 pub const TAKEDOWN_FILE_NAME: &str = "_takedowns";
@@ -93,10 +95,10 @@ pub(super) fn embed_takedown_file(
     Ok(())
 }
 
-/// Returns the takedowns of `export`, of which the file at `path` is a part. Format 1 has none.
-pub fn read_takedowns(export: &ExportMetadata, path: &Path) -> Result<Vec<TakedownInfo>> {
+/// Returns the takedowns of `export`, of which `part` is a file. Format 1 has none.
+pub fn read_takedowns(export: &ExportMetadata, part: &InputFile) -> Result<Vec<TakedownInfo>> {
     const OMITTED_MESSAGE: &str = "it was made with --omit-takedowns";
-    let file = File::open(path)?;
+    let file = part.open()?;
     let metadata = ParquetMetaDataReader::new().parse_and_finish(&file)?;
     let footer = metadata.file_metadata();
     let range = find_entry(footer, RANGE_KEY).map(serde_json::from_str::<Range<u64>>);
@@ -117,10 +119,13 @@ pub fn read_takedowns(export: &ExportMetadata, path: &Path) -> Result<Vec<Takedo
             if summary.id_count == 0 {
                 return Ok(Vec::new());
             }
-            let path = path.with_file_name(TAKEDOWN_FILE_NAME);
+            let path = part.path.with_file_name(TAKEDOWN_FILE_NAME);
             let bytes = match range {
                 Some(range) => read_range(&file, footer, range)?,
-                None => std::fs::read(&path).with_context(|| path.display().to_string())?,
+                None => {
+                    (part.open_sibling(&path).and_then(|file| Ok(file.read_range(0..file.len())?)))
+                        .with_context(|| path.display().to_string())?
+                }
             };
             ensure!(
                 blake3::hash(&bytes).to_string() == summary.blake3,
@@ -132,14 +137,11 @@ pub fn read_takedowns(export: &ExportMetadata, path: &Path) -> Result<Vec<Takedo
     }
 }
 
-fn read_range(mut file: &File, footer: &FileMetaData, range: Range<u64>) -> Result<Vec<u8>> {
+fn read_range(file: &Contents, footer: &FileMetaData, range: Range<u64>) -> Result<Vec<u8>> {
     if !is_written_by_export(footer) {
         bail!("another program has rewritten the file without them");
     }
-    let mut bytes = Vec::new();
-    file.seek(SeekFrom::Start(range.start))?;
-    file.take(range.end.saturating_sub(range.start)).read_to_end(&mut bytes)?;
-    Ok(bytes)
+    Ok(file.read_range(range)?)
 }
 
 fn decode_takedown_file(bytes: Bytes) -> Result<Vec<TakedownInfo>> {

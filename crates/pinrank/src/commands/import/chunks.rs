@@ -1,11 +1,13 @@
-//! Cuts the uncommitted rows of a split into chunks that have the table's types.
+//! Cuts the uncommitted rows of consecutive splits into chunks that have the table's types.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Int64Type, Schema};
+use bytesize::ByteSize;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use pinrank_client::{Table, measure_rows};
@@ -17,9 +19,17 @@ use super::profile::CountedSplit;
 use super::progress::Progress;
 use crate::commands::input::{Batches, ColumnHints, InputFile};
 
-/// A chunk may grow by this fraction of its size to take the last rows of its split, which would
+/// The rows of a full segment.
+pub(super) const MAX_CHUNK_ROWS: u64 = 1 << 18;
+/// A chunk may grow by this fraction of its size to take the last rows of its reader, which would
 /// otherwise cost a whole commit.
 const CHUNK_EXTENSION_DIVISOR: usize = 4;
+
+/// Returns the default size of a chunk. It fills a segment, unless blobs make that unaffordable.
+pub(super) fn choose_chunk_size(schema: &TableSchema) -> ByteSize {
+    let stores_blobs = schema.blob_columns().len() > schema.list_reference_columns().len();
+    ByteSize::mib(if stores_blobs { 60 } else { 180 })
+}
 
 /// The rows of one commit. They stay in memory, so that another coordinator can take over.
 pub(super) struct Chunk {
@@ -97,8 +107,10 @@ impl RowConverter {
 }
 
 pub(super) struct ChunkReader {
-    /// Its `rows` are those that are in no chunk yet.
-    remainder: CountedSplit,
+    /// Consecutive splits of one file. The first has the rows of `batch`.
+    splits: VecDeque<CountedSplit>,
+    /// The rows that are in no chunk yet.
+    remaining_rows: Range<u64>,
     /// Opened on first use, so that a committed split is not read.
     batches: Option<Batches>,
     batch: RecordBatch,
@@ -107,10 +119,11 @@ pub(super) struct ChunkReader {
 }
 
 impl ChunkReader {
-    pub fn new(split: CountedSplit) -> Self {
-        let (batch, batch_rows) =
-            (RecordBatch::new_empty(Schema::empty().into()), split.rows.start..split.rows.start);
-        Self { remainder: split, batches: None, batch, batch_rows }
+    /// `splits` is not empty.
+    pub fn new(splits: Vec<CountedSplit>) -> Self {
+        let remaining_rows = splits[0].rows.start..splits[splits.len() - 1].rows.end;
+        let batch = RecordBatch::new_empty(Schema::empty().into());
+        Self { splits: splits.into(), remaining_rows, batches: None, batch, batch_rows: 0..0 }
     }
 
     /// Blocks. Its rows depend only on the input, the chunk size and the rows that are committed.
@@ -119,15 +132,19 @@ impl ChunkReader {
         converter: &RowConverter,
         progress: &Progress,
     ) -> Result<Option<Chunk>> {
-        let file = self.remainder.split.file.clone();
-        let Some(rows) = progress.find_uncommitted_rows(&file, self.remainder.rows.clone()) else {
+        let file = self.splits[0].split.file.clone();
+        let Some(rows) = progress.find_uncommitted_rows(&file, self.remaining_rows.clone()) else {
             return Ok(None);
         };
-        self.remainder.rows.start = rows.start;
+        self.remaining_rows.start = rows.start;
         let batches = self
-            .convert_chunk(converter, rows.end, converter.chunk_bytes)
+            .convert_chunk(
+                converter,
+                rows.end.min(rows.start + MAX_CHUNK_ROWS),
+                converter.chunk_bytes,
+            )
             .map_err(|error| file.locate_error(error))?;
-        Ok(Some(Chunk { file, rows: rows.start..self.remainder.rows.start, batches }))
+        Ok(Some(Chunk { file, rows: rows.start..self.remaining_rows.start, batches }))
     }
 
     /// Consumes about `max_bytes` of rows, and the rest up to row `end` if those are few.
@@ -137,9 +154,9 @@ impl ChunkReader {
         end: u64,
         max_bytes: usize,
     ) -> Result<Vec<RecordBatch>> {
-        let start = self.remainder.rows.start;
+        let start = self.remaining_rows.start;
         let mut batches = self.convert_rows(converter, end, max_bytes)?;
-        let next_row = self.remainder.rows.start;
+        let next_row = self.remaining_rows.start;
         if end - next_row <= (next_row - start) / CHUNK_EXTENSION_DIVISOR as u64 {
             batches.extend(self.convert_rows(
                 converter,
@@ -158,12 +175,12 @@ impl ChunkReader {
         max_bytes: usize,
     ) -> Result<Vec<RecordBatch>> {
         let (mut batches, mut free_bytes) = (Vec::new(), max_bytes.max(1));
-        while self.remainder.rows.start < end && free_bytes > 0 {
-            let start = self.remainder.rows.start;
+        while self.remaining_rows.start < end && free_bytes > 0 {
+            let start = self.remaining_rows.start;
             let batch = self.read_rows(start..end, &converter.assembler.hints)?;
-            let batch = converter.convert_prefix(&self.remainder, &batch, start, free_bytes)?;
+            let batch = converter.convert_prefix(&self.splits[0], &batch, start, free_bytes)?;
             free_bytes = free_bytes.saturating_sub(measure_rows(&batch, 0..batch.num_rows()));
-            self.remainder.rows.start += batch.num_rows() as u64;
+            self.remaining_rows.start += batch.num_rows() as u64;
             batches.push(batch);
         }
         Ok(batches)
@@ -171,9 +188,17 @@ impl ChunkReader {
 
     /// Returns a prefix of `rows` that is not empty.
     fn read_rows(&mut self, rows: Range<u64>, hints: &ColumnHints) -> Result<RecordBatch> {
+        while self.splits[0].rows.end <= rows.start {
+            self.splits.pop_front();
+            self.batches = None;
+        }
         let batches = match &mut self.batches {
             Some(batches) => batches,
-            None => self.batches.insert(self.remainder.split.read_batches(hints)?),
+            None => {
+                let CountedSplit { split, rows, .. } = &self.splits[0];
+                self.batch_rows = rows.start..rows.start;
+                self.batches.insert(split.read_batches(hints)?)
+            }
         };
         while self.batch_rows.end <= rows.start {
             self.batch = batches

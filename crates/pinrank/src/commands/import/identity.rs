@@ -89,7 +89,7 @@ fn hash_files(splits: &[CountedSplit]) -> Result<Vec<HashedFile<'_>>> {
     hashed_files.collect()
 }
 
-fn hash_value(value: Value) -> ImportHash {
+pub(super) fn hash_value(value: Value) -> ImportHash {
     let mut hash = [0; 16];
     blake3::Hasher::new().update(value.to_string().as_bytes()).finalize_xof().fill(&mut hash);
     ImportHash(hash)

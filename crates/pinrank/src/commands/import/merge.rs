@@ -27,7 +27,7 @@ const PROFILE_JOB_COUNT: usize = 8;
 pub struct MergeCommand {
     /// The table's name
     table: String,
-    /// Files with the ID column and the columns to set, or directories to search for them
+    /// Files with the ID column and the columns to set, or directories to search for them; local or s3://
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     #[command(flatten)]

@@ -2,7 +2,7 @@
 //!
 //! A first pass counts the rows, refuses repeated IDs and infers the types of text. Then each
 //! file is checked against the table's schema. The second pass
-//! cuts each split into chunks, and commits each chunk as one upsert that the catalog records.
+//! cuts the splits of its part into chunks, and commits each chunk as one upsert that the catalog records.
 
 mod blobs;
 mod chunks;
@@ -10,6 +10,7 @@ mod columns;
 mod duplicates;
 mod identity;
 mod merge;
+mod parts;
 mod profile;
 mod progress;
 mod repeats;
@@ -31,10 +32,11 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
-use self::chunks::RowConverter;
+use self::chunks::{RowConverter, choose_chunk_size};
 use self::identity::ImportIdentity;
 pub use self::merge::MergeCommand;
-use self::profile::InputProfile;
+use self::parts::ImportPart;
+use self::profile::{InputProfile, sum_row_counts};
 use self::progress::{ImportClient, Progress};
 use self::repeats::{ImportKind, RepeatOptions};
 use self::schema::{check_files, list_file_schemas};
@@ -49,7 +51,7 @@ use super::output::{create_progress_bar, print_message, print_result};
 pub struct ImportCommand {
     /// The table's name
     table: String,
-    /// Files, or directories to search for them
+    /// Files, or directories to search for them; local or s3://BUCKET/KEY
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Number the rows of .npy files from this ID on [default: 0, if the input has only .npy files
@@ -63,9 +65,14 @@ pub struct ImportCommand {
     /// The number of chunks that are being read or committed at a time
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u16).range(1..=256))]
     jobs: u16,
-    /// The size of one commit
-    #[arg(long, value_name = "SIZE", default_value = "60MiB")]
-    chunk_size: ByteSize,
+    /// The size of one commit, which also has at most 262,144 rows [default: 180MiB, or 60MiB for a
+    /// table that stores blobs]
+    #[arg(long, value_name = "SIZE")]
+    chunk_size: Option<ByteSize>,
+    /// Write only one of COUNT shares of the rows. Run the command once for each INDEX from 0 on,
+    /// with the same files, on any machines
+    #[arg(long, value_name = "INDEX/COUNT", conflicts_with = "restart")]
+    part: Option<ImportPart>,
     /// Accept some of the files of an export without the others
     #[arg(long)]
     allow_partial: bool,
@@ -112,7 +119,8 @@ impl ImportCommand {
         let assembler = target.create_assembler(&profile, blob_loader, first_id)?;
         let file_schemas = block_in_place(|| list_file_schemas(&profile, &assembler))?;
         let schema = target.choose_schema(&file_schemas, &profile, &assembler)?;
-        let chunk_bytes = self.chunk_size.as_u64() as usize;
+        let chunk_bytes =
+            self.chunk_size.unwrap_or_else(|| choose_chunk_size(&schema)).as_u64() as usize;
         let mut converter = RowConverter { schema, assembler, chunk_bytes };
         block_in_place(|| check_files(&file_schemas, &converter, !target.has_table()))?;
         let files = profile.list_files();
@@ -127,13 +135,23 @@ impl ImportCommand {
         let identity = block_in_place(|| {
             ImportIdentity::compute(&profile, &converter, &value_options, request_id.as_deref())
         })?;
+        let part = self.part.unwrap_or(ImportPart::WHOLE);
+        let sequences = part.select_sequences(&profile.splits);
+        let splits = sequences.concat();
+        let part_row_count = sum_row_counts(&splits);
+        // The other parts may have finished the import already.
+        if part_row_count == 0 && identity.row_count > 0 {
+            print_message(format_args!("The input is too small to have rows for part {part}."));
+            return print_result(&self.create_summary(description.version, 0, 0), options.is_json);
+        }
+        let part = if identity.row_count == 0 { ImportPart::WHOLE } else { part };
         let (table, table_id) = (self.table.clone(), description.table_id);
         let import_client = ImportClient { client: client.clone(), table, table_id };
         let earlier_import = import_client.describe_import(identity.import_id).await?;
         let chunks = import_client.read_chunks().await?;
         let kind = self.repeat_options.classify_import(&identity, &earlier_import, &chunks)?;
         if kind == ImportKind::Finished {
-            let summary = self.create_summary(chunks.description.version, 0, identity.row_count);
+            let summary = self.create_summary(chunks.description.version, 0, part_row_count);
             return print_result(&summary, options.is_json);
         }
         let fields = converter.schema.arrow_schema().fields();
@@ -147,9 +165,15 @@ impl ImportCommand {
             print_message(partition);
         }
         let restored_bar_count = restore_takedowns(&client, &description, takedowns).await?;
-        let progress =
-            Progress::begin(import_client, identity, earlier_import.state, chunks, *restart)
-                .await?;
+        let progress = Progress::begin(
+            import_client,
+            identity,
+            (part, splits),
+            earlier_import.state,
+            chunks,
+            *restart,
+        )
+        .await?;
         if *restart {
             self.repeat_options.remove_progress_file(table_id)?;
         }
@@ -159,7 +183,7 @@ impl ImportCommand {
                 "Resuming an unfinished import, which has committed {skipped_row_count} of these rows."
             ));
         }
-        let row_count = profile.count_rows() - skipped_row_count;
+        let row_count = part_row_count - skipped_row_count;
 
         let uploader = Arc::new(Uploader {
             client,
@@ -172,10 +196,13 @@ impl ImportCommand {
             barred_rows: Mutex::default(),
             stale_row_count: Mutex::default(),
         });
-        uploader.upload_splits(profile.splits, self.jobs.into()).await?;
-        let version = uploader.progress.finish().await?;
+        uploader.upload_splits(sequences, self.jobs.into()).await?;
+        let (version, remaining_row_count) = uploader.progress.finish().await?;
         let (barred_count, barred_ids) = uploader.summarize_barred_rows();
         let mut summary = self.create_summary(version, row_count - barred_count, skipped_row_count);
+        if self.part.is_some() {
+            summary["remaining_row_count"] = remaining_row_count.into();
+        }
         if restored_bar_count > 0 {
             summary["restored_bar_count"] = restored_bar_count.into();
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use pinrank_client::{Client, Table};
 use pinrank_core::api::{
@@ -15,6 +15,8 @@ use pinrank_core::api::{
 use pinrank_core::{ErrorCode, TableId};
 
 use super::identity::ImportIdentity;
+use super::parts::{ImportPart, create_shared_run_id, list_part_ids, parse_part_count};
+use super::profile::{CountedSplit, sum_row_counts};
 use crate::commands::input::InputFile;
 
 /// Keeps the body of `discard_import_chunks` below 1 MB.
@@ -31,6 +33,25 @@ pub(super) struct ImportClient {
 impl ImportClient {
     pub async fn describe_import(&self, import_id: ImportHash) -> Result<ImportDescription> {
         self.call_action(DescribeImport { table: self.table.clone(), import_id }).await
+    }
+
+    async fn begin_run(
+        &self,
+        run: ImportRun,
+        expected_state: ImportState,
+        superseded_import_ids: impl IntoIterator<Item = ImportHash>,
+        release_legacy_chunks: bool,
+    ) -> Result<()> {
+        let (table, superseded_import_ids) =
+            (self.table.clone(), Vec::from_iter(superseded_import_ids));
+        let action = BeginImport {
+            table,
+            run,
+            expected_state,
+            superseded_import_ids,
+            release_legacy_chunks,
+        };
+        self.call_action(action).await.map(drop)
     }
 
     pub async fn read_chunks(&self) -> Result<TableChunks> {
@@ -126,13 +147,37 @@ impl CommittedRows {
     fn count_rows(&self) -> u64 {
         self.ranges.values().flatten().map(|range| range.end - range.start).sum()
     }
+
+    /// Counts only the rows of `splits`.
+    fn count_split_rows(&self, identity: &ImportIdentity, splits: &[CountedSplit]) -> u64 {
+        let count_rows = |CountedSplit { split, rows, .. }: &CountedSplit| {
+            let ranges = self.ranges.get(&identity.sources.get(&split.file.path)?.content_hash)?;
+            let ranges = ranges[ranges.partition_point(|range| range.end <= rows.start)..].iter();
+            let ranges = ranges.take_while(|range| range.start < rows.end);
+            Some(
+                ranges
+                    .map(|range| range.end.min(rows.end) - range.start.max(rows.start))
+                    .sum::<u64>(),
+            )
+        };
+        splits.iter().filter_map(count_rows).sum()
+    }
 }
 
-/// One run of an import.
+/// One run of an import, or of one of its parts.
 pub(super) struct Progress {
     client: ImportClient,
     identity: ImportIdentity,
+    /// The splits that it writes.
+    splits: Vec<CountedSplit>,
+    /// The run that commits the chunks.
     run: ImportRun,
+    /// The run that finishes the import. All parts have the same one.
+    final_run: ImportRun,
+    /// The number of the import's completions before this run.
+    completion_count: usize,
+    /// The IDs of all parts, if this run is of one.
+    part_ids: Vec<ImportHash>,
     superseded_import_ids: BTreeSet<ImportHash>,
     /// The rows of earlier runs. These runs cannot commit any more.
     earlier_rows: CommittedRows,
@@ -145,12 +190,13 @@ impl Progress {
     pub async fn begin(
         client: ImportClient,
         identity: ImportIdentity,
+        (part, splits): (ImportPart, Vec<CountedSplit>),
         state: ImportState,
         chunks: TableChunks,
         is_restart: bool,
     ) -> Result<Self> {
         let (table, import_id) = (client.table.clone(), identity.import_id);
-        let run = ImportRun { import_id, run_id: ImportRunId::generate() };
+        let mut run = ImportRun { import_id, run_id: ImportRunId::generate() };
         let (content_hashes, path_hashes): (HashSet<_>, HashSet<_>) =
             identity.sources.values().map(|source| (source.content_hash, source.path_hash)).unzip();
         let is_related = |list: &&CommittedChunks| {
@@ -159,17 +205,35 @@ impl Progress {
         };
         let mut superseded_import_ids: BTreeSet<_> =
             chunks.lists.iter().filter(is_related).map(|list| list.import_id).collect();
-        let has_earlier_run = state.run_id.is_some() || !superseded_import_ids.is_empty();
+        let has_earlier_run = state.run_id.is_some()
+            || !superseded_import_ids.is_empty()
+            || part != ImportPart::WHOLE;
         superseded_import_ids.remove(&import_id);
+        let (completion_count, mut final_run, mut part_ids) =
+            (state.completions.len(), run, Vec::new());
+        let earlier_part_count = state.run_id.and_then(parse_part_count);
+        if part == ImportPart::WHOLE {
+            superseded_import_ids.extend(list_part_ids(import_id, earlier_part_count.unwrap_or(0)));
+        } else {
+            // The parts of two divisions would write the same rows, and could not stop each other.
+            if let Some(count) = earlier_part_count.filter(|&count| count != part.count) {
+                bail!(
+                    "--part is {part}, but the unfinished import of these files has {count} parts; \
+                     resume it with --part 0/{count} to {}/{count}, or without --part",
+                    count - 1
+                );
+            }
+            part_ids = list_part_ids(import_id, part.count);
+            superseded_import_ids.retain(|id| !part_ids.contains(id));
+            run.import_id = part_ids[usize::from(part.index)];
+            final_run.run_id = create_shared_run_id(part.count);
+            // A later run of the whole import stops the parts that have begun. One that has replaced
+            // the shared run since `state` makes the next call fail.
+            let part_state = client.describe_import(run.import_id).await?.state;
+            client.begin_run(run, part_state, [], false).await?;
+        }
         if identity.row_count > 0 {
-            let action = BeginImport {
-                table: table.clone(),
-                run,
-                expected_state: state,
-                superseded_import_ids: superseded_import_ids.iter().copied().collect(),
-                release_legacy_chunks: is_restart,
-            };
-            client.call_action(action).await?;
+            client.begin_run(final_run, state, superseded_import_ids.clone(), is_restart).await?;
         }
         let mut earlier_rows = CommittedRows::default();
         if has_earlier_run {
@@ -186,10 +250,23 @@ impl Progress {
                 earlier_rows = chunks.collect_rows(&identity);
             }
         }
+        if part != ImportPart::WHOLE {
+            // If another part has finished the import meanwhile, the records were incomplete.
+            let state = client.describe_import(import_id).await?.state;
+            ensure!(
+                (state.run_id, state.completions.len())
+                    == (Some(final_run.run_id), completion_count),
+                "another run of this import has begun or finished since this one began"
+            );
+        }
         Ok(Self {
             client,
             identity,
+            splits,
             run,
+            final_run,
+            completion_count,
+            part_ids,
             superseded_import_ids,
             earlier_rows,
             chunk_count: 0.into(),
@@ -197,7 +274,7 @@ impl Progress {
     }
 
     pub fn count_skipped_rows(&self) -> u64 {
-        self.earlier_rows.count_rows()
+        self.earlier_rows.count_split_rows(&self.identity, &self.splits)
     }
 
     /// Returns the first range within `rows` of `file` that no earlier run has committed.
@@ -218,27 +295,52 @@ impl Progress {
         ImportChunk { run: self.run, index, source: self.identity.sources[&file.path], rows }
     }
 
-    /// Records that the import has finished, and returns the table's newest version. Fails if the
-    /// table lacks one of the input's rows.
-    pub async fn finish(&self) -> Result<u64> {
+    /// Returns the table's newest version, and the number of rows that other parts have yet to
+    /// commit. Without such rows, it records that the import has finished. Fails if the table lacks
+    /// one of this run's rows.
+    pub async fn finish(&self) -> Result<(u64, u64)> {
+        let outcome = self.finish_import().await;
+        if self.part_ids.is_empty() {
+            return outcome;
+        }
+        // Another part may have finished the import, which deletes the records of all chunks.
+        let state = self.client.describe_import(self.identity.import_id).await?.state;
+        match state.completions.get(self.completion_count) {
+            Some(completion) if completion.run == self.final_run => {
+                Ok((completion.last_version, 0))
+            }
+            _ => outcome,
+        }
+    }
+
+    async fn finish_import(&self) -> Result<(u64, u64)> {
         let chunks = self.client.read_chunks().await?;
-        let rows = chunks.collect_rows(&self.identity);
-        let missing_count = self.identity.row_count.saturating_sub(rows.count_rows());
+        let (rows, version) = (chunks.collect_rows(&self.identity), chunks.description.version);
+        let missing_count =
+            sum_row_counts(&self.splits) - rows.count_split_rows(&self.identity, &self.splits);
         ensure!(
             missing_count == 0,
             "the table has no record of {missing_count} imported rows: it was restored during the \
              import, or another run of the import has finished; repeat the command"
         );
-        let Some(first_version) = rows.first_version else { return Ok(chunks.description.version) };
+        let remaining_count = self.identity.row_count.saturating_sub(rows.count_rows());
+        let Some(first_version) = rows.first_version.filter(|_| remaining_count == 0) else {
+            return Ok((version, remaining_count));
+        };
         // An import that also has other files stays unfinished, and needs the chunks of these.
         let keep_chunks = chunks.iter_live_lists().any(|list| {
             self.superseded_import_ids.contains(&list.import_id)
                 && !rows.ranges.contains_key(&list.source.content_hash)
         });
-        let superseded_import_ids =
-            self.superseded_import_ids.iter().copied().filter(|_| !keep_chunks).collect();
-        let (table, run) = (self.client.table.clone(), self.run);
+        let (table, run) = (self.client.table.clone(), self.final_run);
+        let superseded = self.superseded_import_ids.iter().filter(|_| !keep_chunks);
+        let superseded_import_ids = superseded.chain(&self.part_ids).copied().collect_vec();
+        if !self.part_ids.is_empty() {
+            // No state equals this one, so the call only gives the parts to the run, if it is the latest.
+            let state = ImportState { run_id: Some(self.run.run_id), completions: Vec::new() };
+            self.client.begin_run(run, state, superseded_import_ids.clone(), false).await?;
+        }
         let action = FinishImport { table, run, first_version, superseded_import_ids, keep_chunks };
-        self.client.call_action(action).await.and(Ok(chunks.description.version))
+        self.client.call_action(action).await.and(Ok((version, 0)))
     }
 }

@@ -47,12 +47,12 @@ impl Uploader {
     /// After an error or a signal, the chunks in flight still finish, so that their work is kept.
     pub async fn upload_splits(
         self: &Arc<Self>,
-        splits: Vec<CountedSplit>,
+        sequences: Vec<Vec<CountedSplit>>,
         job_count: usize,
     ) -> Result<()> {
         let permits = Semaphore::new(job_count);
-        let uploads = stream::iter(splits)
-            .flat_map_unordered(job_count, |split| Box::pin(self.read_chunks(split, &permits)))
+        let uploads = stream::iter(sequences)
+            .flat_map_unordered(job_count, |splits| Box::pin(self.read_chunks(splits, &permits)))
             .for_each_concurrent(None, |job| async {
                 let commit = async {
                     let ((chunk, _permit), uploader) = (job?, self.clone());
@@ -104,10 +104,10 @@ impl Uploader {
     /// Yields each chunk with the permit that covers its memory.
     fn read_chunks<'a>(
         self: &Arc<Self>,
-        split: CountedSplit,
+        splits: Vec<CountedSplit>,
         permits: &'a Semaphore,
     ) -> impl Stream<Item = Result<(Chunk, SemaphorePermit<'a>)>> {
-        stream::try_unfold(ChunkReader::new(split), move |mut reader| async move {
+        stream::try_unfold(ChunkReader::new(splits), move |mut reader| async move {
             let permit = permits.acquire().await?;
             if self.first_error.lock().is_some() {
                 return Ok(None);

@@ -1,6 +1,5 @@
 //! Arrow IPC input. Files are mapped, because a writer may put a whole table in one batch.
 
-use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,13 +10,13 @@ use arrow::ipc::convert::try_fb_to_schema;
 use arrow::ipc::reader::{FileDecoder, StreamDecoder, read_footer_length};
 use arrow::ipc::{Block, Footer, root_as_footer};
 
-use super::{Batches, check_not_concatenated, group_by_size, map_file};
+use super::{Batches, Contents, check_not_concatenated, group_by_size};
 
 const TRUNCATION_MESSAGE: &str = "the Arrow IPC data is truncated or corrupt";
 const END_OF_STREAM: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
-pub(super) fn list_splits(file: &File) -> Result<Vec<Range<u64>>> {
-    let bytes = map_file(file)?;
+pub(super) fn list_splits(file: &Contents) -> Result<Vec<Range<u64>>> {
+    let bytes = file.map_bytes()?;
     let footer = read_footer(&bytes)?;
     let list_blocks = || footer.recordBatches().into_iter().flatten();
     let block_ends =
@@ -30,17 +29,17 @@ pub(super) fn list_splits(file: &File) -> Result<Vec<Range<u64>>> {
     // The footer's names and metadata may look like the boundary.
     let (body, trailer) = bytes.split_last_chunk().context(TRUNCATION_MESSAGE)?;
     let footer_start = body.len() - read_footer_length(*trailer)?;
-    check_not_concatenated(&body[..footer_start], block_ends, b"ARROW1ARROW1")?;
+    check_not_concatenated(file, footer_start as u64, block_ends, b"ARROW1ARROW1")?;
     Ok(group_by_size(list_blocks().map(Block::bodyLength)))
 }
 
 /// Reads the batches at `indexes`. With `column_index`, the other columns are omitted.
 pub(super) fn read_file_batches(
-    file: &File,
+    file: &Contents,
     indexes: Range<u64>,
     column_index: Option<usize>,
 ) -> Result<Batches> {
-    let bytes = map_file(file)?;
+    let bytes = file.map_bytes()?;
     let footer = read_footer(&bytes)?;
     let mut schema = Arc::new(try_fb_to_schema(footer.schema().context(TRUNCATION_MESSAGE)?)?);
     let mut decoder = FileDecoder::new(schema.clone(), footer.version());
@@ -61,8 +60,9 @@ pub(super) fn read_file_batches(
     Ok(Box::new(batches.chain([Ok(RecordBatch::new_empty(schema))])))
 }
 
-pub(super) fn read_stream_batches(file: &File) -> Result<Batches> {
-    let (mut bytes, mut decoder, mut is_finished) = (map_file(file)?, StreamDecoder::new(), false);
+pub(super) fn read_stream_batches(file: &Contents) -> Result<Batches> {
+    let (mut bytes, mut decoder, mut is_finished) =
+        (file.map_bytes()?, StreamDecoder::new(), false);
     // Without the marker, a stream that was cut off between two batches would look complete.
     ensure!(bytes.ends_with(END_OF_STREAM), "{TRUNCATION_MESSAGE}: it has no end-of-stream marker");
     // If those bytes are the end of a batch instead, the decoder finds that batch incomplete.

@@ -1,6 +1,5 @@
 //! Opens the input files: detects their formats, reads their headers and divides them into splits.
 
-use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -16,8 +15,8 @@ use super::listing::{self, ListedFile, list_input_files};
 use super::manifest::order_files;
 use super::table_formats::{check_no_descriptors, remove_descriptor_marks};
 use super::{
-    Format, InputFile, SPLIT_BYTES, Split, TextOptions, compression, compute_fingerprint, csv,
-    divide_range, ipc, json, map_file, map_leaf_types, npy, parquet, range_index,
+    Contents, Format, InputFile, SPLIT_BYTES, Split, TextOptions, compression, csv, divide_range,
+    ipc, json, map_leaf_types, npy, parquet, range_index,
 };
 use crate::commands::export::ExportMetadata;
 
@@ -50,8 +49,8 @@ pub fn open_splits(
     let order = order_files(&files, &is_matrix.collect_vec(), manifest)?;
     let files = izip!(order, files, layouts).sorted_by_key(|(position, ..)| position.index);
     let (mut splits, mut next_id) = (Vec::new(), first_id);
-    for (position, file, (mut format, metadata, layout)) in files {
-        let ListedFile { path, listed_path, mut partition } = file;
+    for (position, file, (mut format, fingerprint, layout)) in files {
+        let ListedFile { path, object, listed_path, mut partition } = file;
         let Layout { ranges, fields, export, is_original_export, range_index, decompressed } =
             layout;
         if let Format::Npy { first_id, row_count, .. } = &mut format {
@@ -65,9 +64,9 @@ pub fn open_splits(
         // An export is restored as it was, whatever its directory is called.
         partition.retain(|column| !is_original_export && fields.find(&column.key).is_none());
         let range_index = range_index.filter(|name| fields.find(name).is_none());
-        let fingerprint = compute_fingerprint(&metadata, format);
         let file = Arc::new(InputFile {
             path,
+            object,
             listed_path,
             format,
             fingerprint,
@@ -84,15 +83,16 @@ pub fn open_splits(
     Ok(splits)
 }
 
-fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout)> {
-    let file = File::open(&listed.path)?;
-    let metadata = file.metadata()?;
-    let Some(format) = detect_binary_format(listed)? else {
+/// Also returns the file's fingerprint.
+fn read_layout(listed: &ListedFile) -> Result<(Format, String, Layout)> {
+    let file = Contents::open(&listed.path, listed.object.as_ref())?;
+    let fingerprint = file.compute_fingerprint()?;
+    let Some(format) = detect_binary_format(&file)? else {
         let (format, layout) = read_text_layout(listed, &file)?;
-        return Ok((format, metadata, layout));
+        return Ok((format, fingerprint, layout));
     };
     let (ranges, batches) = match format {
-        Format::Parquet => return Ok((format, metadata, parquet::read_layout(file)?)),
+        Format::Parquet => return Ok((format, fingerprint, parquet::read_layout(file)?)),
         Format::Csv | Format::Json { .. } => unreachable!("the format is binary"),
         Format::IpcFile => {
             (ipc::list_splits(&file)?, Some(ipc::read_file_batches(&file, 0..0, None)?))
@@ -110,13 +110,13 @@ fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout
         batch.map(|batch| map_leaf_types(batch.schema_ref().fields(), &mut DataType::clone));
     Ok((
         format,
-        metadata,
+        fingerprint,
         Layout { ranges, fields: fields.unwrap_or_default(), range_index, ..Layout::default() },
     ))
 }
 
-fn read_text_layout(listed: &ListedFile, file: &File) -> Result<(Format, Layout)> {
-    let bytes = map_file(file)?;
+fn read_text_layout(listed: &ListedFile, file: &Contents) -> Result<(Format, Layout)> {
+    let bytes = file.map_bytes()?;
     let decompressed = compression::decompress(&bytes)?;
     let bytes = decompressed.clone().unwrap_or(bytes);
     let (format, layout) = match &bytes[..] {
@@ -147,15 +147,15 @@ fn read_text_layout(listed: &ListedFile, file: &File) -> Result<(Format, Layout)
     Ok((format, Layout { decompressed, ..layout }))
 }
 
-fn detect_binary_format(ListedFile { path, .. }: &ListedFile) -> Result<Option<Format>> {
+fn detect_binary_format(file: &Contents) -> Result<Option<Format>> {
     let mut magic = Vec::new();
-    File::open(path)?.take(6).read_to_end(&mut magic)?;
+    file.open_range(0..6).read_to_end(&mut magic)?;
     Ok(Some(match &magic[..] {
         [b'P', b'A', b'R', b'1', ..] => Format::Parquet,
         b"ARROW1" => Format::IpcFile,
         [0xff, 0xff, 0xff, 0xff, ..] => Format::IpcStream,
         b"\x93NUMPY" => {
-            let npy::Matrix { row_count, dimension, .. } = npy::Matrix::open(File::open(path)?)?;
+            let npy::Matrix { row_count, dimension, .. } = npy::Matrix::open(file.clone())?;
             Format::Npy { first_id: 0, row_count, dimension }
         }
         _ => return Ok(None),

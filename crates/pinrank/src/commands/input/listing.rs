@@ -1,14 +1,16 @@
 //! Expands the paths on the command line to files.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
+use super::object::{Bucket, InputObject, is_url};
 use super::table_formats::check_not_table;
 use crate::commands::export::TAKEDOWN_FILE_NAME;
 use crate::commands::output::print_message;
@@ -47,8 +49,9 @@ pub enum PartitionSource {
 }
 
 pub struct ListedFile {
-    /// The canonical path.
+    /// The canonical path, or the URL of `object`.
     pub path: PathBuf,
+    pub(super) object: Option<Arc<InputObject>>,
     pub listed_path: PathBuf,
     pub partition: Vec<PartitionColumn>,
 }
@@ -67,22 +70,47 @@ pub fn list_input_files(paths: &[PathBuf], manifest: Option<&Path>) -> Result<Ve
     let manifest = manifest.transpose()?;
     let is_manifest = |path: &Path| manifest.is_some() && path.canonicalize().ok() == manifest;
     let (mut files, mut checked_directories) = (Vec::new(), HashSet::new());
+    let mut buckets = HashMap::new();
     // The takedowns of an export are read through its parts, also if a pattern lists their file.
     for root in paths.iter().filter(|path| paths.len() == 1 || !path.ends_with(TAKEDOWN_FILE_NAME))
     {
+        let mut add_objects = || {
+            let bucket_url = PathBuf::from_iter(root.components().take(2));
+            if !buckets.contains_key(&bucket_url) {
+                buckets.insert(bucket_url.clone(), Bucket::open(root)?);
+            }
+            let bucket = &buckets[&bucket_url];
+            for object in expand_url(bucket, root)? {
+                let (path, partition) = (object.url.clone(), parse_partition(root, &object.url)?);
+                files.push(ListedFile {
+                    listed_path: path.clone(),
+                    path,
+                    object: Some(object),
+                    partition,
+                });
+            }
+            (root.ancestors().skip(1).filter(|url| url.starts_with(&bucket.root)))
+                .take_while(|url| checked_directories.insert(url.to_path_buf()))
+                .try_for_each(|url| check_not_table(url, |url, text| bucket.has_name(url, text)))
+        };
+        if is_url(root) {
+            add_objects().with_context(|| root.display().to_string())?;
+            continue;
+        }
         let mut add_files = || {
             for path in
                 expand_path(root, &is_manifest)?.into_iter().filter(|path| !is_manifest(path))
             {
                 let file = ListedFile {
                     path: path.canonicalize()?,
+                    object: None,
                     partition: parse_partition(root, &path)?,
                     listed_path: path,
                 };
                 let directories = file.path.ancestors().skip(1);
                 directories
                     .take_while(|directory| checked_directories.insert(directory.to_path_buf()))
-                    .try_for_each(check_not_table)?;
+                    .try_for_each(|directory| check_not_table(directory, has_local_name))?;
                 files.push(file);
             }
             anyhow::Ok(())
@@ -98,43 +126,111 @@ fn expand_path(path: &Path, is_manifest: &dyn Fn(&Path) -> bool) -> Result<Vec<P
         ensure!(metadata.is_file(), "not a regular file; an import reads its input twice");
         return Ok(vec![path.to_owned()]);
     }
-    let extensions = [BINARY_EXTENSIONS, JSON_EXTENSIONS, CSV_EXTENSIONS].concat();
-    let (mut files, mut skipped_paths) = (Vec::new(), Vec::new());
+    let mut selection = Selection::default();
     let mut entries = WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter();
     while let Some(entry) = entries.next().transpose()? {
         let is_directory = entry.file_type().is_dir();
-        if is_hidden(&entry) {
+        if entry.depth() > 0 && is_hidden(entry.file_name()) {
             if is_directory {
                 entries.skip_current_dir();
             }
-            skipped_paths.push(entry.into_path());
+            selection.skipped_paths.push(entry.into_path());
         } else if is_directory {
-            check_not_table(entry.path())?;
-        } else if entry.file_type().is_file() && has_extension(entry.path(), &extensions) {
-            files.push(entry.into_path());
-        } else if is_auxiliary(entry.path()) {
-            skipped_paths.push(entry.into_path());
+            check_not_table(entry.path(), has_local_name)?;
+        } else {
+            selection.add_path(entry.path(), entry.file_type().is_file(), is_manifest)?;
+        }
+    }
+    selection.into_files()
+}
+
+fn has_local_name(directory: &Path, name_part: &str) -> bool {
+    let mut entries = directory.read_dir().into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().contains(name_part))
+}
+
+/// Returns the object `url`, or else those below it by the rules for a directory.
+fn expand_url(bucket: &Arc<Bucket>, url: &Path) -> Result<Vec<Arc<InputObject>>> {
+    let is_directory = url.as_os_str().as_encoded_bytes().ends_with(b"/");
+    if !is_directory && let Some(object) = bucket.find_object(url)? {
+        return Ok(vec![object]);
+    }
+    let objects = bucket.list_objects(url)?.into_iter().map(|object| (object.url.clone(), object));
+    let objects = BTreeMap::from_iter(objects);
+    ensure!(!objects.is_empty(), "no object has this key, or lies below it");
+    let has_name = |directory: &Path, name_part: &str| {
+        let paths = objects.range(directory.to_owned()..).map(|(path, _)| path);
+        (paths.take_while(|path| path.starts_with(directory)).filter(|path| *path != directory))
+            .any(|path| path.file_name().unwrap_or_default().to_string_lossy().contains(name_part))
+    };
+    let directories = objects.keys().flat_map(|path| path.ancestors().skip(1));
+    (directories.filter(|path| path.starts_with(url)).unique())
+        .try_for_each(|directory| check_not_table(directory, has_name))?;
+    let mut selection = Selection::default();
+    for (path, object) in &objects {
+        // Consoles and Hadoop mark a directory by an empty object with its name.
+        let is_marker = object.get_length() == 0
+            && (has_name(path, "") || !has_extension(path, &list_data_extensions()));
+        if path.strip_prefix(url)?.iter().any(is_hidden) {
+            selection.skipped_paths.push(path.clone());
+        } else if !is_marker {
+            selection.add_path(path, true, &|_| false)?;
+        }
+    }
+    Ok(selection.into_files()?.iter().map(|path| objects[path].clone()).collect())
+}
+
+/// The paths below one directory.
+#[derive(Default)]
+struct Selection {
+    files: Vec<PathBuf>,
+    skipped_paths: Vec<PathBuf>,
+}
+
+impl Selection {
+    fn add_path(
+        &mut self,
+        path: &Path,
+        is_file: bool,
+        is_manifest: &dyn Fn(&Path) -> bool,
+    ) -> Result<()> {
+        let extensions = list_data_extensions();
+        if is_file && has_extension(path, &extensions) {
+            self.files.push(path.to_owned());
+        } else if is_auxiliary(path) {
+            self.skipped_paths
+                .extend((!path.ends_with(TAKEDOWN_FILE_NAME)).then(|| path.to_owned()));
         } else {
             ensure!(
-                is_manifest(entry.path()),
+                is_manifest(path),
                 "{} may hold rows, but has none of the extensions {}; rename it, move it out of \
                  the directory, or pass the other files by name",
-                entry.path().display(),
+                path.display(),
                 extensions.join(", ")
             );
         }
+        Ok(())
     }
-    skipped_paths.retain(|path| !path.ends_with(TAKEDOWN_FILE_NAME));
-    if !skipped_paths.is_empty() {
-        let names = skipped_paths.iter().take(MAX_PRINTED_PATH_COUNT).map(|path| path.display());
-        print_message(format_args!(
-            "Skipped {} paths that are hidden, temporary or of a type without rows, such as {}",
-            skipped_paths.len(),
-            names.format(", ")
-        ));
+
+    fn into_files(self) -> Result<Vec<PathBuf>> {
+        let Self { files, skipped_paths } = self;
+        if !skipped_paths.is_empty() {
+            let names =
+                skipped_paths.iter().take(MAX_PRINTED_PATH_COUNT).map(|path| path.display());
+            print_message(format_args!(
+                "Skipped {} paths that are hidden, temporary or of a type without rows, such as {}",
+                skipped_paths.len(),
+                names.format(", ")
+            ));
+        }
+        let extensions = list_data_extensions().join(", ");
+        ensure!(!files.is_empty(), "no file has one of the extensions {extensions}");
+        Ok(files)
     }
-    ensure!(!files.is_empty(), "no file has one of the extensions {}", extensions.join(", "));
-    Ok(files)
+}
+
+fn list_data_extensions() -> Vec<&'static str> {
+    [BINARY_EXTENSIONS, JSON_EXTENSIONS, CSV_EXTENSIONS].concat()
 }
 
 /// A marker such as `_SUCCESS` starts with an underscore, and has no extension.
@@ -147,9 +243,8 @@ fn is_auxiliary(path: &Path) -> bool {
 }
 
 /// Spark and `export` keep unfinished output in such directories.
-fn is_hidden(entry: &DirEntry) -> bool {
-    let name = entry.file_name();
-    entry.depth() > 0 && (name.as_encoded_bytes().starts_with(b".") || name == "_temporary")
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b".") || name == "_temporary"
 }
 
 /// Parses the directories between `root` and the file `path`, and the partitions that enclose `root`.

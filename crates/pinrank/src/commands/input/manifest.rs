@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::listing::ListedFile;
 use super::numbering::list_sequence_numbers;
+use super::object::is_url;
 
 /// Where a file is read.
 #[derive(Clone, Copy)]
@@ -67,7 +68,8 @@ fn read_manifest(path: &Path, files: &[ListedFile], is_matrix: &[bool]) -> Resul
         let record = record?;
         let line = record.position().map_or(0, csv::Position::line);
         let mut add_entry = |entry: &str| {
-            let indexes = resolver.find_files(&directory.join(entry))?;
+            let path = if is_url(entry.as_ref()) { entry.into() } else { directory.join(entry) };
+            let indexes = resolver.find_files(&path)?;
             for side in split_sides(indexes.into_iter(), is_matrix) {
                 let side = sort_by_number(&side, files).context(
                     "the files of this directory have no order, because their names differ in \
@@ -122,6 +124,9 @@ impl PathResolver {
 }
 
 fn resolve_directories(path: &Path) -> Result<PathBuf> {
+    if is_url(path) {
+        return Ok(path.to_owned());
+    }
     let path = std::path::absolute(path)?;
     Ok(match (path.metadata()?.is_file(), path.parent(), path.file_name()) {
         (true, Some(directory), Some(name)) => directory.canonicalize()?.join(name),

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod compression;
+mod contents;
 mod csv;
 mod inference;
 mod ipc;
@@ -14,6 +15,7 @@ mod mapping;
 mod npy;
 mod null_markers;
 mod numbering;
+mod object;
 mod pairing;
 mod parquet;
 mod parquet_pages;
@@ -26,12 +28,12 @@ mod types;
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::io::BufReader;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ::parquet::file::reader::Length;
 use anyhow::{Context, Result, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
@@ -41,12 +43,13 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
+pub use self::contents::Contents;
 pub use self::inference::ValueStatistics;
 use self::layout::Layout;
 pub use self::layout::open_splits;
 use self::listing::NULL_PARTITION_VALUE;
 pub use self::listing::{PartitionColumn, PartitionSource};
-use self::mapping::map_file;
+use self::object::InputObject;
 pub use self::pairing::{Shard, check_generated_ids, order_matrices};
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
@@ -81,13 +84,14 @@ pub enum Format {
 
 #[derive(Clone)]
 pub struct InputFile {
-    /// The canonical path.
+    /// The canonical path, or the URL of `object`.
     pub path: PathBuf,
+    object: Option<Arc<InputObject>>,
     /// The path from the command line's argument, with the names of symlinks.
     pub listed_path: PathBuf,
     pub format: Format,
     /// Changes when the file's rows may have changed.
-    pub fingerprint: String,
+    fingerprint: String,
     /// The declared columns, without dictionary types. Those of CSV have the type `Null`, and JSON
     /// and .npy declare none.
     pub fields: Fields,
@@ -220,17 +224,18 @@ impl InputFile {
         Ok(())
     }
 
-    /// Blocks. Returns a hash of the file's bytes. Progress files record it.
+    /// Blocks. Returns a hash of the file's bytes, or of an object's version. The catalog stores it.
     pub fn hash_contents(&self) -> Result<blake3::Hash> {
-        let hash_range = |range: Range<u64>| {
-            let mut file = self.open()?;
-            file.seek(SeekFrom::Start(range.start))?;
+        if let Some(object) = &self.object {
+            return Ok(object.hash_identity());
+        }
+        let hash_range = |range| {
             Ok(blake3::Hasher::new()
-                .update_reader(file.take(range.end - range.start))?
+                .update_reader(self.open()?.open_range(range))?
                 .finalize()
                 .into())
         };
-        let ranges = divide_range(self.open()?.metadata()?.len(), SPLIT_BYTES);
+        let ranges = divide_range(self.open()?.len(), SPLIT_BYTES);
         let hashes: Vec<[u8; 32]> =
             ranges.into_par_iter().map(hash_range).collect::<Result<_>>()?;
         Ok(blake3::hash(hashes.as_flattened()))
@@ -247,19 +252,27 @@ impl InputFile {
         vectors.map_err(|error| self.locate_error(error))
     }
 
-    fn open(&self) -> Result<File> {
-        let file = File::open(&self.path)?;
+    pub fn open(&self) -> Result<Contents> {
+        let file = Contents::open(&self.path, self.object.as_ref())?;
         self.check_unchanged(&file).and(Ok(file))
     }
 
-    /// Returns the JSON or CSV text of `file`, which is this file.
-    fn map_text(&self, file: &File) -> Result<Buffer> {
-        self.decompressed.clone().map_or_else(|| map_file(file), Ok)
+    /// Opens the file at `path`, which is in the same directory or bucket.
+    pub fn open_sibling(&self, path: &Path) -> Result<Contents> {
+        let find_object = |object: &Arc<InputObject>| {
+            object.bucket.find_object(path)?.context("the object does not exist")
+        };
+        Contents::open(path, self.object.as_ref().map(find_object).transpose()?.as_ref())
     }
 
-    fn check_unchanged(&self, file: &File) -> Result<()> {
+    /// Returns the JSON or CSV text of `file`, which is this file.
+    fn map_text(&self, file: &Contents) -> Result<Buffer> {
+        self.decompressed.clone().map_or_else(|| file.map_bytes(), Ok)
+    }
+
+    fn check_unchanged(&self, file: &Contents) -> Result<()> {
         ensure!(
-            compute_fingerprint(&file.metadata()?, self.format) == self.fingerprint,
+            file.compute_fingerprint()? == self.fingerprint,
             "the file changed during the import"
         );
         Ok(())
@@ -270,12 +283,12 @@ impl Split {
     /// Yields at least one batch, so that an empty file still has a schema.
     pub fn read_batches(&self, hints: &ColumnHints) -> Result<Batches> {
         let (input, file) = (self.file.clone(), self.file.open()?);
-        let batches = self.decode_batches(file.try_clone()?, hints)?;
+        let batches = self.decode_batches(file.clone(), hints)?;
         // A file that is rewritten in place gives a mixture of its versions, or zeros.
         Ok(Box::new(batches.map(move |batch| input.check_unchanged(&file).and(batch))))
     }
 
-    fn decode_batches(&self, file: File, hints: &ColumnHints) -> Result<Batches> {
+    fn decode_batches(&self, file: Contents, hints: &ColumnHints) -> Result<Batches> {
         let range = self.range.clone();
         match self.file.format {
             Format::Parquet => parquet::read_batches(file, range, &self.file.fields, None),
@@ -401,10 +414,10 @@ impl Inspection {
 
 /// Reads a .npy matrix, or a sequence of JSON arrays.
 pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
-    let file = File::open(path)?;
     if listing::has_extension(path, &["npy"]) {
-        return npy::Matrix::open(file)?.read_query_vectors();
+        return npy::Matrix::open(Contents::open(path, None)?)?.read_query_vectors();
     }
+    let file = File::open(path)?;
     let vectors =
         serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter::<Vec<f64>>();
     vectors
@@ -412,23 +425,21 @@ pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
         .collect()
 }
 
-fn compute_fingerprint(metadata: &std::fs::Metadata, format: Format) -> String {
-    let first_id = if let Format::Npy { first_id, .. } = format { first_id } else { 0 };
-    format!("{}/{}.{:09}/{first_id}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
-}
-
 /// Fails if `boundary`, the end of one file and the start of another, follows the data that the
 /// footer describes. That footer is the last file's, so the other files' rows would be lost.
 fn check_not_concatenated(
-    bytes: &[u8],
+    file: &Contents,
+    footer_start: u64,
     data_ends: impl Iterator<Item = i64>,
     boundary: &[u8],
 ) -> Result<()> {
-    let rest = bytes.get(data_ends.max().unwrap_or(0) as usize..).unwrap_or_default();
-    ensure!(
-        !rest.windows(boundary.len()).any(|window| window == boundary),
-        "the file consists of several concatenated files; import them separately"
-    );
+    for start in (data_ends.max().unwrap_or(0) as u64..footer_start).step_by(BATCH_BYTES as usize) {
+        let end = footer_start.min(start + BATCH_BYTES + boundary.len() as u64);
+        ensure!(
+            !file.read_range(start..end)?.windows(boundary.len()).any(|window| window == boundary),
+            "the file consists of several concatenated files; import them separately"
+        );
+    }
     Ok(())
 }
 

@@ -1,9 +1,7 @@
 //! NumPy input: a matrix with one vector in each row.
 
-use std::fs::File;
-use std::io::Seek;
+use std::io::Read;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
@@ -14,13 +12,14 @@ use arrow::buffer::MutableBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float32Type};
 use npyz::{NpyHeader, Order};
+use parquet::file::reader::Length;
 use pinrank_core::MAX_DIMENSION;
 use pinrank_core::api::MAX_QUERY_COUNT;
 
-use super::{BATCH_BYTES, Batches, ColumnHints, divide_range};
+use super::{BATCH_BYTES, Batches, ColumnHints, Contents, divide_range};
 
 pub(super) struct Matrix {
-    file: File,
+    file: Contents,
     data_offset: u64,
     is_big_endian: bool,
     is_column_major: bool,
@@ -31,8 +30,9 @@ pub(super) struct Matrix {
 }
 
 impl Matrix {
-    pub fn open(mut file: File) -> Result<Self> {
-        let header = NpyHeader::from_reader(&mut file)?;
+    pub fn open(file: Contents) -> Result<Self> {
+        let mut reader = file.open_range(0..file.len()).take(file.len());
+        let header = NpyHeader::from_reader(&mut reader)?;
         let (row_count, dimension) = match *header.shape() {
             [dimension] => (1, dimension as usize),
             [row_count, dimension] => (row_count, dimension as usize),
@@ -59,8 +59,8 @@ impl Matrix {
             _ => bail!("the dtype is {dtype:.100}; expected floats or integers of at most 64 bits"),
         };
         let (data_offset, row_bytes) =
-            (file.stream_position()?, dimension as u64 * component_bytes);
-        let data_bytes = file.metadata()?.len().saturating_sub(data_offset);
+            (file.len() - reader.limit(), dimension as u64 * component_bytes);
+        let data_bytes = reader.limit();
         ensure!(
             row_count.checked_mul(row_bytes) == Some(data_bytes),
             "the header declares {row_count} rows of {row_bytes} bytes, but {data_bytes} bytes follow it"
@@ -110,6 +110,10 @@ impl Matrix {
             .collect())
     }
 
+    fn read_data(&self, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+        self.file.open_range(self.data_offset + offset..self.file.len()).read_exact(buffer)
+    }
+
     fn read_components(&self, rows: Range<u64>) -> Result<ArrayRef> {
         let row_count = (rows.end - rows.start) as usize;
         let mut buffer = MutableBuffer::from_len_zeroed(row_count * self.row_bytes as usize);
@@ -118,7 +122,7 @@ impl Matrix {
             let mut column = vec![0; row_count * component_bytes];
             for index in 0..self.dimension {
                 let offset = (index as u64 * self.row_count + rows.start) * component_bytes as u64;
-                self.file.read_exact_at(&mut column, self.data_offset + offset)?;
+                self.read_data(&mut column, offset)?;
                 let targets =
                     buffer.chunks_mut(component_bytes).skip(index).step_by(self.dimension);
                 for (target, component) in targets.zip(column.chunks(component_bytes)) {
@@ -126,7 +130,7 @@ impl Matrix {
                 }
             }
         } else {
-            self.file.read_exact_at(&mut buffer, self.data_offset + rows.start * self.row_bytes)?;
+            self.read_data(&mut buffer, rows.start * self.row_bytes)?;
         }
         if self.is_big_endian {
             buffer.chunks_mut(component_bytes).for_each(<[u8]>::reverse);

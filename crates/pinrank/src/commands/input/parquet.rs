@@ -1,6 +1,5 @@
 //! Parquet input.
 
-use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,14 +12,16 @@ use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels, parquet_to_a
 use parquet::basic::Type;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::Int96Type;
+use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::reader::Length;
 use pinrank_core::restore_struct_nulls;
 
 use super::parquet_pages::CheckedRowGroups;
 use super::range_index;
 use super::spark_calendar::SparkCalendar;
 use super::{
-    BATCH_BYTES, Batches, Layout, check_not_concatenated, group_by_size, map_file, map_leaf_types,
+    BATCH_BYTES, Batches, Contents, Layout, check_not_concatenated, group_by_size, map_leaf_types,
 };
 use crate::commands::export::{
     ExportMetadata, decode_table_fields, find_entry, is_original_export, is_written_by_export,
@@ -31,18 +32,15 @@ use crate::commands::export::{
 const MAX_BATCH_ROWS: u64 = 1024;
 const COLUMN_BATCH_ROWS: usize = 1 << 16;
 
-pub(super) fn read_layout(file: File) -> Result<Layout> {
+pub(super) fn read_layout(file: Contents) -> Result<Layout> {
     let metadata = Arc::new(read_verified_footer(&file)?);
     // The checksum proves more, and an export's values may look like the boundary of two files.
     if !is_written_by_export(metadata.file_metadata()) {
         check_footer(&file, &metadata)?;
     }
     let (footer, groups) = (metadata.file_metadata(), metadata.row_groups());
-    let row_groups = CheckedRowGroups {
-        file: file.into(),
-        metadata: metadata.clone(),
-        indexes: 0..groups.len(),
-    };
+    let row_groups =
+        CheckedRowGroups { file, metadata: metadata.clone(), indexes: 0..groups.len() };
     Ok(Layout {
         decompressed: None,
         ranges: group_by_size(groups.iter().map(|group| group.total_byte_size())),
@@ -55,7 +53,7 @@ pub(super) fn read_layout(file: File) -> Result<Layout> {
 }
 
 /// Refuses a footer that does not describe all rows of the file.
-fn check_footer(file: &File, metadata: &ParquetMetaData) -> Result<()> {
+fn check_footer(file: &Contents, metadata: &ParquetMetaData) -> Result<()> {
     let row_count: i128 =
         metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
     let declared_count = metadata.file_metadata().num_rows();
@@ -80,10 +78,10 @@ fn check_footer(file: &File, metadata: &ParquetMetaData) -> Result<()> {
         );
     }
     // The column indexes and the footer hold values, which may look like the boundary.
-    let bytes = map_file(file)?;
-    let (body, tail) = bytes.split_last_chunk().context("the file has no footer")?;
-    let footer_start = body.len().saturating_sub(FooterTail::try_new(tail)?.metadata_length());
-    check_not_concatenated(&body[..footer_start], data_ends.into_iter(), b"PAR1PAR1")
+    let tail_start = file.len().saturating_sub(FOOTER_SIZE as u64);
+    let tail = FooterTail::try_from(&file.read_range(tail_start..file.len())?[..])?;
+    let footer_start = tail_start.saturating_sub(tail.metadata_length() as u64);
+    check_not_concatenated(file, footer_start, data_ends.into_iter(), b"PAR1PAR1")
 }
 
 fn read_fields(row_groups: &CheckedRowGroups) -> Result<Fields> {
@@ -139,7 +137,7 @@ fn choose_int96_unit(row_groups: &CheckedRowGroups, column_index: usize) -> Resu
 
 /// Reads all columns, or only the one at `column_index`. `fields` are those of the layout.
 pub(super) fn read_batches(
-    file: File,
+    file: Contents,
     indexes: Range<u64>,
     fields: &Fields,
     column_index: Option<usize>,
@@ -149,11 +147,8 @@ pub(super) fn read_batches(
     let calendar =
         SparkCalendar::from_footer(metadata.file_metadata()).filter(|_| column_index.is_none());
     let is_export = is_written_by_export(metadata.file_metadata());
-    let row_groups = CheckedRowGroups {
-        file: file.into(),
-        metadata,
-        indexes: indexes.start as usize..indexes.end as usize,
-    };
+    let row_groups =
+        CheckedRowGroups { file, metadata, indexes: indexes.start as usize..indexes.end as usize };
     let (mask, batch_rows) = if let Some(index) = column_index {
         (ProjectionMask::roots(&schema, [index]), COLUMN_BATCH_ROWS)
     } else {

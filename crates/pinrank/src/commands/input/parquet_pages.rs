@@ -1,6 +1,5 @@
 //! Reads Parquet pages, and refuses impossible sizes before the decoder allocates memory for them.
 
-use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,12 +12,14 @@ use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::contents::{Contents, RangeReader};
+
 /// A page of this size is decoded even if the footer understates the size of its column chunk.
 const MIN_PAGE_LIMIT_BYTES: i64 = 16 << 20;
 
 #[derive(Clone)]
 pub(super) struct CheckedRowGroups {
-    pub file: Arc<File>,
+    pub file: Contents,
     pub metadata: Arc<ParquetMetaData>,
     pub indexes: Range<usize>,
 }
@@ -55,7 +56,10 @@ impl Iterator for ColumnChunks {
         let group = self.row_groups.metadata.row_group(self.row_groups.indexes.next()?);
         let chunk = group.column(self.column_index);
         let max_page_bytes = chunk.uncompressed_size().max(MIN_PAGE_LIMIT_BYTES);
-        let file = Arc::new(CheckedFile { file: self.row_groups.file.clone(), max_page_bytes });
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        let end = start.saturating_add(chunk.compressed_size()) as u64;
+        let file = self.row_groups.file.with_read_ahead(end);
+        let file = Arc::new(CheckedFile { file, max_page_bytes });
         let pages = SerializedPageReader::new(file, chunk, group.num_rows() as usize, None);
         Some(
             pages.map(|pages| {
@@ -67,7 +71,7 @@ impl Iterator for ColumnChunks {
 
 /// Checks the uncompressed size in each page header, which the library does not expose.
 struct CheckedFile {
-    file: Arc<File>,
+    file: Contents,
     max_page_bytes: i64,
 }
 
@@ -95,7 +99,7 @@ impl ChunkReader for CheckedFile {
 /// Checks on the first read, because the library also opens readers at a page's body, and does not
 /// use them.
 struct HeaderReader {
-    reader: BufReader<File>,
+    reader: BufReader<RangeReader>,
     max_page_bytes: Option<i64>,
 }
 

@@ -17,13 +17,15 @@ const MARKERS: &[(&str, &str, &str)] = &[
 ];
 
 /// Fails if `directory` is such a table. Its files also hold deleted, replaced and uncommitted rows.
-pub(super) fn check_not_table(directory: &Path) -> Result<()> {
+/// `has_name` returns whether a directory has an entry whose name contains a text.
+pub(super) fn check_not_table(
+    directory: &Path,
+    has_name: impl Fn(&Path, &str) -> bool,
+) -> Result<()> {
     for (format, subdirectory, name_part) in MARKERS {
-        let mut entries = directory.join(subdirectory).read_dir().into_iter().flatten().flatten();
         // `snapshot` alone is too common a name.
-        let is_possible = *format != "Paimon" || directory.join("manifest").is_dir();
-        if is_possible
-            && entries.any(|entry| entry.file_name().to_string_lossy().contains(name_part))
+        if has_name(&directory.join(subdirectory), name_part)
+            && (*format != "Paimon" || has_name(&directory.join("manifest"), ""))
         {
             bail!(
                 "{} is a table in {format} format, whose files also hold deleted and replaced rows; \

@@ -41,14 +41,13 @@ impl ExportTakedowns {
         export: &ExportMetadata,
         file: &InputFile,
     ) -> Result<Self> {
-        let exported =
-            block_in_place(|| read_takedowns(export, &file.path)).with_context(|| {
-                format!(
-                    "cannot read the takedowns of the export {} (--omit-takedowns imports its rows \
+        let exported = block_in_place(|| read_takedowns(export, file)).with_context(|| {
+            format!(
+                "cannot read the takedowns of the export {} (--omit-takedowns imports its rows \
                  without any, also those that were taken down)",
-                    file.path.display()
-                )
-            })?;
+                file.path.display()
+            )
+        })?;
         if export.format_version == 1 {
             print_message(format_args!(
                 "The export {} has format 1, which does not record takedowns.",
