@@ -15,6 +15,7 @@ use crate::main_job::MainJobOptions;
 use crate::options::{ConnectionOptions, Shard};
 use crate::record::Output;
 use crate::report::check_violations;
+use crate::table_size::TableSizeOptions;
 use crate::tcp::{SinkOptions, SourceOptions};
 use crate::{DatasetOptions, LoadDriver, LoadOptions, Measurement, RunOptions, load_table};
 
@@ -46,6 +47,8 @@ enum Command {
     /// Start a local cluster, and run a long scenario on it.
     #[command(subcommand)]
     Endurance(EnduranceCommand),
+    /// Start a local cluster, and measure what each kind of request costs on a table of a given size.
+    TableSize(TableSizeOptions),
     /// Send conflicting writes, reads and leases to a new table, and record every outcome.
     RecordHistory(RecordHistoryOptions),
     /// Check a recorded history against the guarantees, and print its outages.
@@ -119,6 +122,7 @@ impl CommandLine {
             Command::CheckHistory(options) => options.run(),
             Command::Endurance(command) => command.run(listen_for_stop_signal()?).await,
             Command::Machine(options) => options.run(listen_for_stop_signal()?).await,
+            Command::TableSize(options) => options.run(listen_for_stop_signal()?).await.map(drop),
             Command::MainJob(options) => options.run(listen_for_stop_signal()?).await,
         }
     }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use tempfile::TempDir;
-use tokio::process::Command;
 
 use super::MachineOptions;
 use super::hosts::{Hosts, Port};
 use super::service::Service;
 use crate::clock::sleep_until;
+use crate::metrics::read_metrics;
 use crate::random::{Permutation, RandomKey};
 use crate::timeline::{Event, Fault, Role, WINDOW_SECONDS};
 
@@ -176,15 +176,8 @@ impl<'a> Servers<'a> {
 
     /// Returns `None` if the server does not answer, as during a fault.
     async fn read_metrics(&self, port: Port) -> Option<BTreeMap<String, f64>> {
-        let url = format!("http://{}/metrics", self.hosts.get_local_host().get_address(port));
-        let arguments = ["--silent", "--fail", "--max-time", "2", "--noproxy", "*", &url];
-        let output = Command::new("curl").args(arguments).output().await.ok()?;
-        let parse_line = |line: &str| {
-            let (name, value) = line.rsplit_once(' ').filter(|_| !line.starts_with('#'))?;
-            Some((name.to_owned(), value.parse().ok()?))
-        };
-        let text = String::from_utf8(output.stdout).ok().filter(|_| output.status.success())?;
-        Some(text.lines().filter_map(parse_line).collect())
+        let url = format!("http://{}", self.hosts.get_local_host().get_address(port));
+        read_metrics(&url).await
     }
 }
 
