@@ -21,6 +21,7 @@ pub use cluster::{
     CallerVerifier, ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership,
     Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles, Zone,
     confirm_stopped_directory, is_durable_cluster_key, open_data_directory, run_timer_expiry,
+    split_batches,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential, check_etcd_version};

@@ -33,7 +33,7 @@ mod tombstone;
 mod upload;
 mod worker;
 
-pub use archive::{ArchivedState, CatalogArchive};
+pub use archive::{ArchivedKeys, ArchivedState, CatalogArchive};
 pub use cache_key::{CacheKey, FileCipher};
 pub use caches::{CacheKind, FileCache};
 pub use config::{StorageConfig, StoreLocation};
@@ -49,7 +49,7 @@ pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };
 pub use storage::{PreparedStorage, Storage};
-pub use store::{StoreGate, open_bucket};
+pub use store::{BackupLocation, BackupObject, StoreGate, open_bucket};
 pub use store_check::CheckedStore;
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

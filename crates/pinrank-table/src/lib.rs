@@ -1,5 +1,6 @@
 //! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.
 
+mod backup;
 mod blocklist;
 mod commit;
 mod compaction;

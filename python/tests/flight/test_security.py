@@ -18,6 +18,7 @@ ADMIN_ACTIONS = [
     *["erase", "describe_erasure", "list_erasures"],
     *["declare_node_destroyed", "declare_unknown_nodes_destroyed"],
     *["list_lost_rows", "discard_lost_rows"],
+    *["create_backup", "list_backups", "restore_backup", "cancel_backup_restore", "prune_backups"],
     *["describe_upgrade", "finalize_upgrade"],
     *["drain_node", "create_token", "list_tokens", "revoke_token"],
 ]

@@ -43,6 +43,19 @@ pub struct RelatedTable {
     pub gap: Option<TakedownGap>,
 }
 
+impl RelatedTable {
+    /// Returns the version through which its takedowns are known from `sources`, or from the other
+    /// related `tables`. Applying them again would bar the IDs that were lifted since.
+    pub fn get_covered_version(&self, sources: &SourceVersions, tables: &[Self]) -> u64 {
+        let knows_originals = self.lineage.sources.iter().all(|(source_id, version)| {
+            sources.get(source_id) >= Some(version)
+                || tables.iter().any(|other| other.table_id == *source_id)
+        });
+        let copied_version = if knows_originals { self.lineage.copied_version } else { 0 };
+        copied_version.max(sources.get(&self.table_id).copied().unwrap_or(0))
+    }
+}
+
 /// The result of `list_related_tables`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelatedTableList {

@@ -2,6 +2,7 @@
 
 mod acknowledgment;
 mod actions;
+mod backup;
 mod call_fields;
 mod display;
 mod encoding;
@@ -17,6 +18,7 @@ mod upgrade;
 
 pub use acknowledgment::*;
 pub use actions::*;
+pub use backup::*;
 pub use call_fields::parse_json_with_field;
 pub use display::TableDisplay;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit, parse_time};

@@ -100,6 +100,11 @@ impl Coordinator {
             Erase(action, caller) in table => write_as(caller).start_erasure(action, table.table_id).await,
             DescribeErasure(action) => tables.describe_erasure(&action.table, &action.erasure_id).await,
             ListErasures(action) => Ok(ErasureList { erasures: tables.list_erasures(&action.table).await? }),
+            CreateBackup(action, caller) in table => { check_backup_scope(caller)?; writer.create_backup(table, action).await },
+            ListBackups(action) => tables.list_backups(action).await,
+            RestoreBackup(action, caller) => write_as(caller).restore_backup(action).await,
+            CancelBackupRestore(action) => tables.cancel_backup_restore(&action.new_name).await.map(|()| Empty {}),
+            PruneBackups(action) => tables.prune_backups(action).await,
             CollectGarbage(_) in table => tables.collect_garbage(table).await,
 
             RenewLease(action, caller) => tables.renew_lease_within(action.lease, self.get_max_lease_age(caller)).await.map(|()| Empty {}),
@@ -232,6 +237,17 @@ impl Coordinator {
                 .collect(),
         })
     }
+}
+
+/// A backup's URL can name any location that the nodes reach.
+fn check_backup_scope(caller: &Caller) -> Result<()> {
+    if caller.limits.tables.is_none() {
+        return Ok(());
+    }
+    Err(Error::permission_denied(format!(
+        "backups need a token for all tables, but token {} is limited to some",
+        caller.token_id
+    )))
 }
 
 /// Returns whether `A` acknowledges a change of the catalog, other than the renewal of a lease.

@@ -118,6 +118,9 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
     let blocker = context.tables.storage().find_unknown_nodes_blocker().await?;
     problems.extend(blocker.map(|message| Problem::new_degraded("erasure_blocked", message)));
+    let late_feeds = context.tables.list_late_backup_feeds().await?;
+    problems
+        .extend(late_feeds.iter().map(|message| Problem::new_degraded("backup_behind", message)));
     problems.extend(failing_endpoints.iter().map(|address| {
         let message = format!("the etcd member at {address} is down, disconnected or not a voter");
         Problem::new_degraded("catalog_member_down", message)

@@ -6,13 +6,16 @@
 
 mod object;
 mod recovery;
+mod selection;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use pinrank_catalog::is_durable_cluster_key;
 
+pub(crate) use self::object::{decode_object, encode_object};
 pub use self::recovery::{ArchivedState, CatalogArchive};
+pub use self::selection::ArchivedKeys;
 pub(crate) use self::writer::{archive_revision, replace_archive, run_when_elected};
 use crate::settings::SETTINGS_KEY;
 

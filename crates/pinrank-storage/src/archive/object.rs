@@ -3,9 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use pinrank_catalog::{Revision, decode_record, encode_record};
+use pinrank_catalog::{Event, KeyValue, Revision, decode_record, encode_record};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, compute_checksum, extend_checksum};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -45,10 +46,6 @@ impl ObjectName {
     pub fn is_snapshot(self) -> bool {
         self.start == 0
     }
-
-    fn compute_checksum(self, record: &[u8]) -> [u8; 4] {
-        extend_checksum(compute_checksum(self.to_string().as_bytes()), record).to_le_bytes()
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,29 +63,49 @@ pub(super) struct ArchivedKey {
     pub revision: Revision,
 }
 
+impl From<Event> for ArchivedKey {
+    fn from(event: Event) -> Self {
+        match event {
+            Event::Put(KeyValue { key, value, mod_revision, .. }) => {
+                Self { key, value: Some(value), revision: mod_revision }
+            }
+            Event::Delete { key, revision } => Self { key, value: None, revision },
+        }
+    }
+}
+
 impl ArchiveObject {
     /// Returns the size of the object.
     pub async fn write(self, store: &Store, name: ObjectName) -> Result<u64> {
-        let record = run_blocking(move || {
-            let record = encode_record(&self);
-            Ok([&record[..], &name.compute_checksum(&record)].concat())
-        });
-        let bytes = record.await?;
+        let bytes = run_blocking(move || Ok(encode_object(&name.to_string(), &self))).await?;
         let byte_count = bytes.len() as u64;
         store.write_archive_object(&name.to_string(), bytes).await.and(Ok(byte_count))
     }
 
     pub async fn read(store: &Store, name: ObjectName) -> Result<Self> {
         let bytes = store.read_archive_object(&name.to_string()).await?;
-        run_blocking(move || match bytes.split_last_chunk() {
-            Some((record, checksum)) if *checksum == name.compute_checksum(record) => {
-                decode_record(record)
-            }
-            _ => Err(Error::data_corrupted(format!(
-                "archive object {name} does not match its checksum"
-            ))),
-        })
-        .await
+        run_blocking(move || decode_object(&name.to_string(), &bytes)).await
+    }
+}
+
+fn compute_object_checksum(name: &str, record: &[u8]) -> [u8; 4] {
+    extend_checksum(compute_checksum(name.as_bytes()), record).to_le_bytes()
+}
+
+/// Returns the record of `value`, followed by a checksum that also covers the object's `name`.
+pub(crate) fn encode_object(name: &str, value: &impl Serialize) -> Vec<u8> {
+    let record = encode_record(value);
+    [&record[..], &compute_object_checksum(name, &record)].concat()
+}
+
+pub(crate) fn decode_object<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    match bytes.split_last_chunk() {
+        Some((record, checksum)) if *checksum == compute_object_checksum(name, record) => {
+            decode_record(record)
+        }
+        _ => {
+            Err(Error::data_corrupted(format!("archive object {name} does not match its checksum")))
+        }
     }
 }
 

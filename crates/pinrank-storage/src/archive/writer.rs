@@ -176,7 +176,7 @@ fn select_all_keys() -> KeyRange {
 async fn read_snapshot(catalog: &Catalog) -> Result<(Revision, Vec<ArchivedKey>)> {
     let listing = catalog.read_range(RangeQuery::new(select_all_keys())).await?;
     let entries = listing.entries.into_iter().filter(|entry| is_durable_key(&entry.key));
-    Ok((listing.revision, entries.map(|entry| convert_event(Event::Put(entry))).collect()))
+    Ok((listing.revision, entries.map(|entry| Event::Put(entry).into()).collect()))
 }
 
 /// Returns the changes after `start`, and a revision of at least `min_end` with which they end.
@@ -197,20 +197,11 @@ async fn read_delta(
         for event in events {
             end = event.revision();
             if is_durable_key(event.key()) {
-                keys.insert(event.key().to_owned(), convert_event(event));
+                keys.insert(event.key().to_owned(), event.into());
             }
         }
     }
     Some((end, keys.into_values().collect()))
-}
-
-fn convert_event(event: Event) -> ArchivedKey {
-    match event {
-        Event::Put(KeyValue { key, value, mod_revision, .. }) => {
-            ArchivedKey { key, value: Some(value), revision: mod_revision }
-        }
-        Event::Delete { key, revision } => ArchivedKey { key, value: None, revision },
-    }
 }
 
 /// Deletes the objects that the snapshot of `state` makes unnecessary.

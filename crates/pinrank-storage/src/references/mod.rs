@@ -27,7 +27,7 @@ use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
 use crate::placement::locate_group;
 use crate::protocol::{MAX_READ_BYTES, ReadObject};
 use crate::store::StoreUris;
-use crate::{FileCache, StorageConfig, StoreLocation, metrics, read};
+use crate::{FileCache, Storage, StorageConfig, StoreLocation, metrics, read};
 
 /// The number of objects that one chunk of a write checks at a time.
 const CONCURRENT_CHECK_COUNT: usize = 32;
@@ -253,6 +253,30 @@ async fn read_source(context: &Context, handle: BlobHandle) -> Result<Bytes> {
         Ok([&compute_checksum(&bytes).to_le_bytes(), &bytes[..]].concat().into())
     })
     .await
+}
+
+impl Storage {
+    /// Describes each object of the references `handles` that no longer matches its record.
+    pub async fn verify_objects(&self, mut handles: Vec<BlobHandle>) -> Result<Vec<String>> {
+        handles.retain(BlobHandle::is_reference);
+        let parts = Vec::from_iter(handles.into_iter().map(BlobHandle::get_stored_part));
+        let checks =
+            stream::iter(read::read_blobs(&self.context, &parts).await?).map(|record| async move {
+                let Record { uri, version } =
+                    serde_json::from_slice(&record).map_err(Error::data_corrupted)?;
+                let (root, path) = self.context.references.find_root(&uri)?;
+                match root.read_version(path, 0, Some(&version)).await {
+                    Ok(_) => Ok(None),
+                    Err(error) if error.is_retryable() => Err(error),
+                    Err(error) => Ok(Some(format!("'{uri}': {}", error.message))),
+                }
+            });
+        checks
+            .buffer_unordered(CONCURRENT_CHECK_COUNT)
+            .try_filter_map(futures::future::ok)
+            .try_collect()
+            .await
+    }
 }
 
 /// Verifies the output of [`read_object`].

@@ -1,6 +1,7 @@
 //! Stores that hold the durable copy of every file: S3, a directory, or memory in tests.
 
 mod archive;
+mod backup_location;
 mod damage;
 mod directory;
 mod fingerprint;
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 use tokio::sync::{Notify, Semaphore};
 
+pub use self::backup_location::{BackupLocation, BackupObject};
 pub(crate) use self::damage::StoredRange;
 pub use self::gate::StoreGate;
 pub(crate) use self::generation::read_start_coverage;

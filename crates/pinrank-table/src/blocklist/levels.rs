@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pinrank_catalog::{decode_record, encode_record};
-use pinrank_core::{FileId, FileRef};
+use pinrank_core::{FileId, FileRef, Result};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{BlocklistFile, RecordOrder};
+use crate::backup::FileRenaming;
 
 /// The bars before a version's recent changes. In postcard, the first two variants are the
 /// `Option<FileRef>` of earlier releases.
@@ -28,6 +29,14 @@ impl StoredBlocklist {
 
     pub fn get_legacy_file(&self) -> Option<FileRef> {
         if let &Self::Legacy(file) = self { Some(file) } else { None }
+    }
+
+    pub fn rename_files(&mut self, renaming: &FileRenaming) -> Result<()> {
+        match self {
+            Self::None => Ok(()),
+            Self::Legacy(file) => renaming.rename_file(file),
+            Self::Levels(levels) => rename_files(&mut Arc::make_mut(levels).files, renaming),
+        }
     }
 
     /// Returns whether `other`, which belongs to the same table, includes the same changes.
@@ -87,6 +96,17 @@ pub struct LevelEdit {
     pub(crate) change_count: usize,
     /// The number of bars in all files afterwards.
     pub(crate) id_count: u64,
+}
+
+impl LevelEdit {
+    pub(super) fn rename_files(&mut self, renaming: &FileRenaming) -> Result<()> {
+        self.removed.iter_mut().try_for_each(|file_id| renaming.rename_id(file_id))?;
+        rename_files(&mut self.added, renaming)
+    }
+}
+
+fn rename_files(files: &mut [Arc<BlocklistFile>], renaming: &FileRenaming) -> Result<()> {
+    files.iter_mut().try_for_each(|file| renaming.rename_file(&mut Arc::make_mut(file).file))
 }
 
 /// Stores a value as a record with a version and named fields, also inside postcard.

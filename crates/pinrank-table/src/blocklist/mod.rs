@@ -20,7 +20,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use pinrank_core::FileRef;
+use pinrank_core::{FileRef, Result};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dropped::DroppedRecord;
@@ -35,6 +35,7 @@ pub use self::record::BlocklistRecord;
 use self::record::RecordOrder;
 pub use self::replay::DroppedBlocklist;
 pub(crate) use self::store::BlocklistStore;
+use crate::backup::FileRenaming;
 
 /// Why and since when an ID is barred.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +77,14 @@ pub enum BlocklistEdit {
 }
 
 impl BlocklistEdit {
+    pub(crate) fn rename_files(&mut self, renaming: &FileRenaming) -> Result<()> {
+        match self {
+            Self::Compact { file, .. } => renaming.rename_file(file),
+            Self::Merge(edit) => Arc::make_mut(edit).rename_files(renaming),
+            Self::Append(_) | Self::MarkErasure { .. } => Ok(()),
+        }
+    }
+
     /// Iterates over the files that the edit adds.
     pub(crate) fn list_files(&self) -> impl Iterator<Item = FileRef> {
         let (legacy_file, files) = match self {
@@ -113,31 +122,34 @@ pub struct Blocklist {
 }
 
 impl Blocklist {
-    /// Returns the bars after `edit`, or `None` if it does not fit these.
-    pub(crate) fn apply_edit(&self, edit: &BlocklistEdit) -> Option<Self> {
-        let mut next = self.clone();
+    /// Returns the bars after `edits`, or `None` if one does not fit.
+    pub(crate) fn apply_edits(&self, edits: &[BlocklistEdit]) -> Option<Self> {
+        edits.iter().try_fold(self.clone(), Self::into_next)
+    }
+
+    fn into_next(mut self, edit: &BlocklistEdit) -> Option<Self> {
         match edit {
             BlocklistEdit::Append(change) => {
-                let marks = &mut next.erasure_marks;
+                let marks = &mut self.erasure_marks;
                 match &change.entry {
-                    Some(entry) => next.last_version = next.last_version.max(entry.version),
+                    Some(entry) => self.last_version = self.last_version.max(entry.version),
                     None => marks.min_restorable_version = marks.last_version,
                 }
-                next.changes.push(change.clone());
+                self.changes.push(change.clone());
             }
             &BlocklistEdit::Compact { file, change_count } => {
                 self.stored.get_levels().is_none().then_some(())?;
-                next.stored = StoredBlocklist::Legacy(file);
-                next.changes = self.changes.get(change_count..)?.to_vec();
+                self.stored = StoredBlocklist::Legacy(file);
+                self.changes = self.changes.get(change_count..)?.to_vec();
             }
             BlocklistEdit::Merge(edit) => {
                 let levels = self.stored.get_levels().cloned().unwrap_or_default();
-                next.stored = StoredBlocklist::Levels(levels.apply_edit(edit)?.into());
-                next.changes = self.changes.get(edit.change_count..)?.to_vec();
+                self.stored = StoredBlocklist::Levels(levels.apply_edit(edit)?.into());
+                self.changes = self.changes.get(edit.change_count..)?.to_vec();
             }
-            &BlocklistEdit::MarkErasure { version } => next.erasure_marks.last_version = version,
+            &BlocklistEdit::MarkErasure { version } => self.erasure_marks.last_version = version,
         }
-        Some(next)
+        Some(self)
     }
 
     /// Returns the changes that these bars have appended to `earlier`, unless some have been moved

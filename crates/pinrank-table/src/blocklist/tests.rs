@@ -28,7 +28,7 @@ impl Fixture {
 
     /// Both values go through their stored form.
     fn apply_edit(&mut self, edit: &BlocklistEdit) -> Result<()> {
-        let next = self.blocklist.apply_edit(&decode_value(&encode_value(edit))?).unwrap();
+        let next = self.blocklist.apply_edits(&[decode_value(&encode_value(edit))?]).unwrap();
         self.blocklist = decode_value(&encode_value(&next))?;
         Ok(())
     }
@@ -172,7 +172,7 @@ async fn concurrent_readers_of_a_version_share_its_delta() -> Result<()> {
     assert!(Arc::ptr_eq(first.get_delta().await?, second.get_delta().await?));
 
     let lifting = BlocklistEdit::Append(BlocklistChange { ids: vec![1], entry: None }.into());
-    let next = fixture.blocklist.apply_edit(&lifting).unwrap();
+    let next = fixture.blocklist.apply_edits(&[lifting]).unwrap();
     assert_eq!(fixture.tables.open_blocklist(&next).await?.count_ids().await?, 0);
     let delta = Arc::downgrade(first.get_delta().await?);
     drop((first, second));

@@ -45,6 +45,7 @@ impl TableWriter {
             self.supervise_tables(),
             self.run_erasures(),
             self.run_rescues(),
+            self.run_backup_feeds(),
             self.repeat_cluster_task("expiring erasures", ERASURE_EXPIRY_INTERVAL, || tables
                 .delete_old_erasures()),
             self.context.membership.run_duty(LEASE_EXPIRY_NODE_COUNT, || tables.run_lease_expiry()),

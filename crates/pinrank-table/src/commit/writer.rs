@@ -121,7 +121,7 @@ impl TableWriter {
     }
 
     /// Returns the token to record, once the cluster has a history.
-    pub(super) fn get_token_id(&self) -> Option<TokenId> {
+    pub(crate) fn get_token_id(&self) -> Option<TokenId> {
         let level = self.context.tables.catalog().get_format_level();
         self.token_id.filter(|_| level >= FormatLevel::RELEASE_0_3)
     }

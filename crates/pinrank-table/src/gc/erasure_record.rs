@@ -9,7 +9,7 @@ use pinrank_catalog::{
     encode_value,
 };
 use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown};
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, SnapshotId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::format_head_key;
@@ -242,6 +242,26 @@ impl Tables {
         }
         Ok(())
     }
+}
+
+/// Returns the ID and the record of an erasure of all rows that were deleted by `head` of `table`.
+pub(crate) fn create_table_erasure(table: &str, head: SnapshotId) -> (String, Operation) {
+    let status = ErasureStatus {
+        erasure_id: format!("{:.ID_DIGIT_COUNT$}", head.commit_id),
+        table: table.to_owned(),
+        table_id: head.table_id,
+        version: head.version,
+        sequence: 0,
+        row_count: 0,
+        id_count: 0,
+        ids_digest: blake3::hash(&[]).to_string(),
+        state: ErasureState::Purging,
+        blockers: Vec::new(),
+        started_at: Utc::now(),
+        finished_at: None,
+    };
+    let [key, _] = format_keys(table, &status.erasure_id);
+    (status.erasure_id.clone(), Operation::put(key, encode_value(&(status, Stage::Purging))))
 }
 
 /// Returns the keys of an unfinished and of a finished erasure.

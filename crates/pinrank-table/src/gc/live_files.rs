@@ -12,6 +12,7 @@ use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::stamps::TableStamp;
 use super::view::TableView;
+use crate::backup::RestoredFileCache;
 use crate::commit::list_fingerprint_key_files;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::{CheckpointRecord, TableLog};
@@ -21,7 +22,10 @@ use crate::{Segment, SegmentRef, Tables};
 /// What earlier listings read, so that a listing reads only changed tables, and only their new
 /// log records and pack lists.
 #[derive(Default)]
-pub(crate) struct LiveFileCache(HashMap<TableId, TableFiles>);
+pub(crate) struct LiveFileCache {
+    tables: HashMap<TableId, TableFiles>,
+    restores: RestoredFileCache,
+}
 
 #[derive(Default)]
 struct TableFiles {
@@ -47,7 +51,7 @@ impl LiveFiles for Tables {
         // The lock also bounds the memory, at one segment.
         let cache = self.inner.live_files.lock().await;
         let mut pack_lists = Vec::new();
-        for table in cache.0.values() {
+        for table in cache.tables.values() {
             pack_lists.extend(table.pack_lists.values().cloned());
         }
         let referencing = run_blocking(move || {
@@ -70,13 +74,13 @@ impl LiveFileCache {
         tables: &Tables,
         includes_packs: bool,
     ) -> Result<LiveFileListing> {
+        let mut all_files = self.restores.list_files(tables).await?;
         let entries = tables.catalog().list(REGISTRY_PREFIX).await?.entries;
         let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
         let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
-        self.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
-        let mut all_files = LiveFileListing::default();
+        self.tables.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
         for (&table_id, stamp) in table_ids.iter().zip(tables.read_stamps(&table_ids).await?) {
-            let table = self.0.entry(table_id).or_default();
+            let table = self.tables.entry(table_id).or_default();
             if let Some((_, lists)) = table.last_listing.as_ref().filter(|last| last.0 == stamp) {
                 all_files.file_lists.extend_from_slice(lists);
                 continue;

@@ -27,9 +27,11 @@ use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::erasure_record::create_table_erasure;
 pub(crate) use self::live_files::LiveFileCache;
 use self::plan::Planner;
 pub(crate) use self::stamps::TableStamp;
+pub(crate) use self::sweep::CollectorRecord;
 use self::totals::DeletionTotals;
 pub(crate) use self::unmarked_erasures::UnmarkedErasures;
 use self::view::TableView;

@@ -27,6 +27,12 @@ pub(crate) struct CollectorRecord {
     pub(super) sweep: Option<Sweep>,
 }
 
+impl CollectorRecord {
+    pub fn new(base_version: u64) -> Self {
+        Self { base_version, sweep: None }
+    }
+}
+
 /// The remaining work of a committed plan.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Sweep {

@@ -8,6 +8,7 @@
 //! 3. `merge` combines runs of similar size, so their number is logarithmic in that of the entries.
 //! 4. A `query` or the `feed` indexes the records up to the head, and then reads a `view` of the runs.
 
+mod copy;
 mod entry;
 mod feed;
 mod indexer;

@@ -8,6 +8,7 @@ use pinrank_storage::UploadTicket;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::backup::FileRenaming;
 use crate::keys::TableKeys;
 use crate::log::{Payload, PayloadUpload};
 use crate::{PayloadFormat, RowAddress, Snapshot, Tables};
@@ -104,6 +105,10 @@ impl ChangedRows {
             RowAddress::list_rows(*segment_id, positions)
                 .map(move |address| (*change_type, RowName::Address(address)))
         }))
+    }
+
+    pub(super) fn rename_segments(&mut self, renaming: &FileRenaming) -> Result<()> {
+        self.positions.iter_mut().try_for_each(|(_, segment_id, _)| renaming.rename_id(segment_id))
     }
 
     fn count_rows(&self) -> u64 {

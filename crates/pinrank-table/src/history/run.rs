@@ -12,6 +12,7 @@ use pinrank_storage::{Storage, UploadKind};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Entry, Key, compress_record, decode_block, decompress_record, encode_block};
+use crate::backup::FileRenaming;
 use crate::log::PayloadUpload;
 
 /// About 8 KiB, which is what the lookup of one ID reads from each run.
@@ -108,6 +109,13 @@ impl Part {
         match self.contents {
             Contents::Inline(_) => None,
             Contents::File(file) => Some(file),
+        }
+    }
+
+    pub fn rename_file(&mut self, renaming: &FileRenaming) -> Result<()> {
+        match &mut self.contents {
+            Contents::Inline(_) => Ok(()),
+            Contents::File(file) => renaming.rename_file(file),
         }
     }
 

@@ -24,6 +24,7 @@ pub(crate) use self::hold::Holder;
 pub use self::owner::{LeaseRequester, REVOKED_TOKEN_PREFIX};
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, Registration, decode_first_version};
+pub(crate) use self::tag::create_tag_entries;
 use crate::Tables;
 
 impl Tables {

@@ -1,5 +1,6 @@
 //! Names that retain a version until they are deleted.
 
+use bytes::Bytes;
 use pinrank_catalog::{Compare, KeyValue, Operation, Transaction, encode_value};
 use pinrank_core::api::TagInfo;
 use pinrank_core::{Error, Result, SnapshotId, TableId};
@@ -10,7 +11,7 @@ use super::hold::{Hold, Holder};
 use crate::keys::{TableKeys, parse_key_suffix, validate_name};
 use crate::{TableSelector, Tables};
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct TagRecord {
     snapshot: SnapshotId,
     /// Lets the creator recognize its own write after a lost reply.
@@ -30,9 +31,8 @@ impl Tables {
         let pin = self.pin_selected_table(table, selector).await?;
         let snapshot = pin.snapshot().id;
         let log = self.open_log(snapshot.table_id);
-        let key = format_tag_key(snapshot.table_id, tag)?;
-        let record = TagRecord { snapshot, nonce: rand::random() };
-        let hold = Hold { snapshot, holder: Holder::Tag(tag.to_owned()) };
+        let entries = create_tag_entries(tag, snapshot)?;
+        let (key, record) = &entries[0];
         loop {
             // Rewriting the state keeps a delayed duplicate from reviving the tag after its deletion.
             let (state, revision) = log.read_state().await?;
@@ -44,12 +44,11 @@ impl Tables {
             }
             let mut transaction = log.create_state_update(&state, revision);
             transaction.compares.push(log.create_version_guard(snapshot.version).await?);
-            transaction.success.extend([
-                Operation::put(&key, encode_value(&record)),
-                Operation::put(hold.format_key(), encode_value(&hold)),
-            ]);
-            let has_record = |entry: &KeyValue| Ok(entry.decode::<TagRecord>()? == record);
-            if self.commit_state_update(transaction, &key, has_record).await? {
+            transaction
+                .success
+                .extend(entries.clone().map(|(key, value)| Operation::put(key, value)));
+            let has_record = |entry: &KeyValue| Ok(entry.value == record);
+            if self.commit_state_update(transaction, key, has_record).await? {
                 break;
             }
         }
@@ -96,6 +95,14 @@ impl Tables {
         let record = self.inner.reader.read_value::<TagRecord>(key).await?;
         Ok(record.ok_or_else(|| create_missing_error(name, tag))?.snapshot)
     }
+}
+
+/// Returns the keys and values of a new tag: its record, and its hold.
+pub(crate) fn create_tag_entries(tag: &str, snapshot: SnapshotId) -> Result<[(String, Bytes); 2]> {
+    let record = TagRecord { snapshot, nonce: rand::random() };
+    let hold = Hold { snapshot, holder: Holder::Tag(tag.to_owned()) };
+    let key = format_tag_key(snapshot.table_id, tag)?;
+    Ok([(key, encode_value(&record)), (hold.format_key(), encode_value(&hold))])
 }
 
 fn format_tag_key(table_id: TableId, tag: &str) -> Result<String> {

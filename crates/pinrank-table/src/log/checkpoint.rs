@@ -45,6 +45,13 @@ impl CheckpointRecord {
         Ok(Self { id, summary, payload, base: None })
     }
 
+    fn encode(&self) -> Bytes {
+        match self.base {
+            Some(_) => encode_record(self),
+            None => encode_value(&(self.id, &self.summary, &self.payload)),
+        }
+    }
+
     /// Iterates over the files of the base.
     pub fn list_base_files(&self) -> impl Iterator<Item = FileRef> + use<> {
         self.base.into_iter().flat_map(|base| base.list_files())
@@ -141,12 +148,24 @@ impl TableLog {
             Err(error) if error.code == ErrorCode::SnapshotExpired => return Ok(()),
             guard => compares.push(guard?),
         }
-        let value = match base {
-            Some(_) => encode_record(&CheckpointRecord { id, summary, payload, base }),
-            None => encode_value(&(id, summary, payload)),
-        };
+        let value = CheckpointRecord { id, summary, payload, base }.encode();
         let transaction = Transaction::new(compares, [Operation::put(&key, value)]);
         upload.commit_with(&self.catalog, transaction).await
+    }
+
+    /// Returns the key and the value of a checkpoint of `snapshot` that shares no file.
+    pub async fn encode_checkpoint(
+        &self,
+        snapshot: Arc<Snapshot>,
+        upload: &mut PayloadUpload,
+    ) -> Result<(String, Bytes)> {
+        let (id, summary) = (snapshot.id, snapshot.summary.clone());
+        let (bytes, base) = self.encode_whole_snapshot(snapshot, upload).await?;
+        let payload = Payload::from_bytes(&self.storage, bytes, upload).await?;
+        Ok((
+            self.keys.checkpoint_key(id.version),
+            CheckpointRecord { id, summary, payload, base }.encode(),
+        ))
     }
 
     /// Encodes `snapshot` as a difference from the base of the previous checkpoint, unless a new

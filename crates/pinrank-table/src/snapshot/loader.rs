@@ -75,8 +75,7 @@ impl TableLog {
         while let Some(records) = batches.try_next().await.map_err(|failure| failure.1)? {
             let reads = records.into_iter().map(|record| self.read_entry(record, load));
             let entries = futures::future::try_join_all(reads).await?;
-            let table_id = self.table_id();
-            snapshot = run_blocking(move || apply_entries(table_id, snapshot, entries)).await?;
+            snapshot = Snapshot::replay_entries(self.table_id(), snapshot, entries).await?;
         }
         snapshot.ok_or_else(|| Error::not_found("version 0 does not exist: versions start at 1"))
     }
@@ -95,23 +94,26 @@ impl TableLog {
     }
 }
 
-/// Applies `entries` to `snapshot`, which is `None` before version 1.
-fn apply_entries(
-    table_id: TableId,
-    mut snapshot: Option<Snapshot>,
-    entries: Vec<(LogEntry, VersionSummary)>,
-) -> Result<Option<Snapshot>> {
-    for (entry, summary) in entries {
-        let next = match snapshot {
-            Some(base) => base.into_next(&entry)?,
-            None => Snapshot::create(table_id, &entry)?,
-        };
-        snapshot = Some(Snapshot { summary, ..next });
-    }
-    Ok(snapshot)
-}
-
 impl Snapshot {
+    /// Applies `entries` to `snapshot`, which is `None` before version 1.
+    pub(crate) async fn replay_entries(
+        table_id: TableId,
+        mut snapshot: Option<Self>,
+        entries: Vec<(LogEntry, VersionSummary)>,
+    ) -> Result<Option<Self>> {
+        run_blocking(move || {
+            for (entry, summary) in entries {
+                let next = match snapshot {
+                    Some(base) => base.into_next(&entry)?,
+                    None => Self::create(table_id, &entry)?,
+                };
+                snapshot = Some(Self { summary, ..next });
+            }
+            Ok(snapshot)
+        })
+        .await
+    }
+
     /// Replaces each entry that equals one of `other` with that one, which saves memory and
     /// preserves the identity of unchanged deletion bitmaps.
     pub(super) fn share_entries(&mut self, other: &Snapshot) {

@@ -263,10 +263,11 @@ impl Snapshot {
         for edit in &entry.patch_edits {
             self.edit_patches(edit)?;
         }
-        for edit in &entry.blocklist_edits {
-            let blocklist = self.blocklist.apply_edit(edit).ok_or_else(|| {
-                Error::internal(format!("log entry {} compacts absent bars", self.id.version))
-            })?;
+        if !entry.blocklist_edits.is_empty() {
+            let blocklist =
+                self.blocklist.apply_edits(&entry.blocklist_edits).ok_or_else(|| {
+                    Error::internal(format!("log entry {} compacts absent bars", self.id.version))
+                })?;
             self.blocklist = Arc::new(blocklist);
         }
         if let Some(file) = entry.value_key

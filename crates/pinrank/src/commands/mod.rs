@@ -1,5 +1,6 @@
 //! The client commands: thin layers over `pinrank-client`.
 
+mod backup;
 mod connection;
 mod display;
 mod erase;
@@ -28,8 +29,10 @@ pub use self::output::{OutputClosed, print_message, print_result};
 pub enum ClientCommand {
     /// Load Parquet, Arrow IPC, JSON Lines or .npy files into a table, creating it if needed.
     Import(Invocation<import::ImportCommand>),
-    /// Write one snapshot of a table to Parquet, as a backup that `import` restores.
+    /// Write one snapshot of a table to Parquet files that `import` reads.
     Export(Invocation<export::ExportCommand>),
+    /// Create, list, restore and prune incremental backups.
+    Backup(Invocation<Group<backup::BackupCommand>>),
     /// Find the rows that best match query vectors.
     Search(Invocation<read::SearchCommand>),
     /// Print rows by ID.
@@ -103,6 +106,7 @@ impl ClientCommand {
         match self {
             Self::Import(call) => call.command.run(&call.options).await,
             Self::Export(call) => call.command.run(&call.options).await,
+            Self::Backup(call) => call.command.subcommand.run(&call.options).await,
             Self::Search(call) => call.command.run(&call.options).await,
             Self::Get(call) => call.command.run(&call.options).await,
             Self::Scan(call) => call.command.run(&call.options).await,

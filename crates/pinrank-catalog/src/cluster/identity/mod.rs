@@ -30,7 +30,7 @@ pub use self::callers::CallerVerifier;
 pub use self::cold_start::confirm_stopped_directory;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
-pub use self::recovery::is_durable_cluster_key;
+pub use self::recovery::{is_durable_cluster_key, split_batches};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
 use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
 use self::verifier::{

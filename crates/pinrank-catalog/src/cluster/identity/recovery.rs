@@ -102,7 +102,8 @@ impl Catalog {
     }
 }
 
-fn split_batches(entries: Vec<(String, Bytes)>) -> Vec<Vec<Operation>> {
+/// Returns puts of `entries`, in batches that each fit a transaction with a few comparisons.
+pub fn split_batches(entries: Vec<(String, Bytes)>) -> Vec<Vec<Operation>> {
     let (mut batches, mut batch_bytes) = (Vec::<Vec<_>>::new(), 0);
     for (key, value) in entries {
         let byte_count = key.len() + value.len();

@@ -68,8 +68,9 @@ pub(in crate::commit) struct DelegatedUpload {
 }
 
 impl TableWriter {
-    /// Registers the handler of delegated rewrites. Every fetch worker must serve it.
+    /// Registers the handlers of delegated rewrites and of backups. Every fetch worker must serve them.
     pub fn add_worker_routes(&self, router: &mut Router) {
+        self.add_backup_routes(router);
         let writer = self.clone();
         router.add_streaming(move |request, _, replies| {
             writer.clone().serve_rewrite(request, replies)

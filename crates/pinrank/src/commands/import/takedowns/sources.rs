@@ -80,7 +80,7 @@ impl ExportTakedowns {
                 self.is_target_related = true;
                 continue;
             }
-            let covered_version = self.get_covered_version(table, &tables);
+            let covered_version = table.get_covered_version(&self.sources, &tables);
             check_gap(table, covered_version)?;
             // All current takedowns of the exported table apply, so its versions need not be
             // trusted: a restore of the catalog reuses them.
@@ -92,17 +92,6 @@ impl ExportTakedowns {
             self.related.push((table.clone(), takedowns));
         }
         Ok(())
-    }
-
-    /// Returns the version through which the takedowns of `table` are known from the export or
-    /// from the other `tables`. Applying them again would bar the IDs that were lifted since.
-    fn get_covered_version(&self, table: &RelatedTable, tables: &[RelatedTable]) -> u64 {
-        let knows_originals = table.lineage.sources.iter().all(|(source_id, version)| {
-            self.sources.get(source_id) >= Some(version)
-                || tables.iter().any(|other| other.table_id == *source_id)
-        });
-        let copied_version = if knows_originals { table.lineage.copied_version } else { 0 };
-        copied_version.max(self.sources.get(&table.table_id).copied().unwrap_or(0))
     }
 }
 

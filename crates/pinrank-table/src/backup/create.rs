@@ -1,0 +1,359 @@
+//! Creates a backup in passes. Each reads the table's keys, and copies the files that the series lacks.
+//!
+//! A pass fails if one of its files is collected meanwhile. The next copies only the difference, so
+//! a backup of days needs no lease, and delays neither collections nor erasures.
+
+use std::collections::{BTreeSet, HashSet};
+
+use chrono::Utc;
+use futures::TryStreamExt;
+use pinrank_core::api::{BackupInfo, CreateBackup, CreatedBackup, ErasureStatus};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result, TableId};
+use pinrank_rpc::Request;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::feed::Feed;
+use super::prune::read_prune_revision;
+use super::saved_table::{SavedTable, read_keys, read_packs};
+use super::series::{MANIFESTS, Manifest, RECEIPTS, SUMMARIES, Series, SeriesAddress, Summary};
+use super::tasks::process_files;
+use crate::{Segment, SegmentRef, Snapshot, TableSelector, TableWriter, Tables, decode_handles};
+
+/// From this pass on, a pin keeps the retained versions, so that a busy table's backup ends.
+const FIRST_PINNED_PASS: usize = 3;
+const MAX_PASS_COUNT: usize = 8;
+/// A pass ends early after this many tasks with an unreadable file, because each may take a timeout.
+const MAX_FAILED_TASK_COUNT: usize = 32;
+const MAX_DESCRIBED_OBJECT_COUNT: usize = 20;
+
+/// Copies the files of which the series has no intact copy.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CopyFiles {
+    series: SeriesAddress,
+    files: Vec<FileRef>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum CopyOutcome {
+    Present,
+    Copied,
+    Unreadable(Error),
+}
+
+/// The files of a [`CopyFiles`], and what became of them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CopyReport(Vec<(FileRef, CopyOutcome)>);
+
+impl Request for CopyFiles {
+    const METHOD: &'static str = "backup.copy_files";
+    const IS_BULK: bool = true;
+    type Response = CopyReport;
+}
+
+impl CopyFiles {
+    pub async fn run(self, tables: Tables) -> Result<CopyReport> {
+        let (storage, series) =
+            (tables.storage(), Series::open(tables.storage(), &self.series).await?);
+        let location = &series.location;
+        let copy_file = |file: FileRef| async move {
+            if location.has_intact_file(file).await? {
+                return Ok((file, CopyOutcome::Present));
+            }
+            match storage.read_file(&file).await {
+                Ok(bytes) => {
+                    location.write_file(file, bytes).await.map(|()| (file, CopyOutcome::Copied))
+                }
+                Err(error) => Ok((file, CopyOutcome::Unreadable(error))),
+            }
+        };
+        let outcomes = process_files(self.files, |file| file.length, copy_file).await?;
+        let stored =
+            outcomes.iter().filter(|(_, outcome)| !matches!(outcome, CopyOutcome::Unreadable(_)));
+        let file_ids = Vec::from_iter(stored.map(|(file, _)| file.id));
+        series.write_record(RECEIPTS, &FileId::generate().to_string(), &file_ids).await?;
+        Ok(CopyReport(outcomes))
+    }
+}
+
+/// Compares the objects that the live rows of a segment reference with their records.
+#[derive(Serialize, Deserialize)]
+pub(super) struct VerifyObjects {
+    segment: SegmentRef,
+    deleted: RoaringBitmap,
+    columns: Vec<usize>,
+}
+
+/// The segment, and the error of each object that differs. An error means that it is unreadable.
+type ObjectReport = Result<(FileId, Vec<String>)>;
+
+impl Request for VerifyObjects {
+    const METHOD: &'static str = "backup.verify_objects";
+    const IS_BULK: bool = true;
+    type Response = ObjectReport;
+}
+
+impl VerifyObjects {
+    pub async fn run(self, tables: Tables) -> Result<ObjectReport> {
+        let verify_objects = async {
+            let (segment, mut handles) =
+                (Segment::load(tables.storage(), &self.segment).await?, Vec::new());
+            for column in self.columns.iter().filter_map(|&index| segment.columns().get(index)) {
+                let rows = (0..).zip(decode_handles(column));
+                let rows = rows.filter(|(position, _)| !self.deleted.contains(*position));
+                handles.extend(rows.filter_map(|(_, handle)| handle));
+            }
+            drop(segment);
+            Ok((self.segment.file.id, tables.storage().verify_objects(handles).await?))
+        };
+        Ok(verify_objects.await)
+    }
+}
+
+/// One call of `create_backup`.
+struct BackupJob<'a> {
+    writer: &'a TableWriter,
+    feed: Feed,
+    series: Series,
+    trusts_earlier_copies: bool,
+    /// The files that the workers have found intact or have copied during this call.
+    stored_ids: HashSet<FileId>,
+    /// The segments whose referenced objects they have verified.
+    verified_segment_ids: HashSet<FileId>,
+    copied_files: Vec<FileRef>,
+    damaged_objects: BTreeSet<String>,
+}
+
+/// Why a pass has ended without a backup.
+enum PassError {
+    /// The next pass may not need what has failed.
+    Outdated(Error),
+    Fatal(Error),
+}
+
+impl From<Error> for PassError {
+    fn from(error: Error) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+impl TableWriter {
+    /// Returns once a new backup is complete. A repeat continues a cancelled or failed call.
+    pub async fn create_backup(
+        &self,
+        table: TableSelector<'_>,
+        action: CreateBackup,
+    ) -> Result<CreatedBackup> {
+        let tables = &self.context.tables;
+        tables.require_backup_support().await?;
+        let table_id = tables.read_selected_head(table).await?.table_id;
+        let root = tables.storage().open_backup_location(&action.url, true).await?;
+        let feed = Feed::open(tables, TableSelector::with_id(table.name, table_id), &root).await?;
+        let mut job = BackupJob {
+            writer: self,
+            series: Series::open(tables.storage(), &feed.address).await?,
+            feed,
+            trusts_earlier_copies: !action.verify,
+            stored_ids: HashSet::new(),
+            verified_segment_ids: HashSet::new(),
+            copied_files: Vec::new(),
+            damaged_objects: BTreeSet::new(),
+        };
+        let mut pass_number = 0;
+        let backup = loop {
+            pass_number += 1;
+            let _protection = match pass_number >= FIRST_PINNED_PASS {
+                true => Some(tables.register_pin(table_id, 0).await?),
+                false => None,
+            };
+            match Box::pin(job.run_pass()).await {
+                Ok(backup) => break backup,
+                Err(PassError::Outdated(error)) if pass_number < MAX_PASS_COUNT => {
+                    tracing::info!(table.name, %error, "repeating the pass of a backup");
+                }
+                Err(PassError::Outdated(error) | PassError::Fatal(error)) => return Err(error),
+            }
+        };
+        job.series.delete_receipts().await?;
+        Ok(CreatedBackup {
+            backup,
+            copied_file_count: job.copied_files.len() as u64,
+            copied_bytes: job.copied_files.iter().map(|file| file.length).sum(),
+            damaged_object_count: job.damaged_objects.len() as u64,
+            damaged_objects: job
+                .damaged_objects
+                .into_iter()
+                .take(MAX_DESCRIBED_OBJECT_COUNT)
+                .collect(),
+        })
+    }
+}
+
+impl BackupJob<'_> {
+    async fn run_pass(&mut self) -> Result<BackupInfo, PassError> {
+        let (tables, table_id) = (&self.writer.context.tables, self.series.table_id);
+        let prune_revision = read_prune_revision(tables, &self.feed).await?;
+        let previous = self.read_previous_manifest().await?;
+        let erasures = tables.list_erasures(&self.series.table).await?;
+        let created_at = Utc::now();
+        let keys = read_keys(tables, &self.series.table, table_id).await?;
+        let table = SavedTable::load(tables, tables.storage().clone(), table_id, &keys).await;
+        let table = table.map_err(|error| match error.code {
+            ErrorCode::NotFound => PassError::Fatal(error),
+            _ => PassError::Outdated(error),
+        })?;
+        let head = table.build_head().await?;
+
+        let files = self.list_missing_files(&table, previous.as_ref()).await?;
+        self.copy_files(files).await?;
+        self.verify_objects(&head, previous.as_ref()).await?;
+
+        // A recovery that lacked this version would give its number to later takedowns.
+        tables.storage().archive_revision(keys.revision).await?;
+        let progress = self.feed.reload(tables).await?.send_takedowns(tables, true).await?;
+        let summary = Summary {
+            version: head.id.version,
+            created_at,
+            row_count: head.summary.row_count,
+            erased_version: find_erased_version(&erasures, table_id, &head, table.state.floor),
+            last_erasure_version: head.blocklist.erasure_marks.last_version,
+        };
+        let manifest = Manifest {
+            keys,
+            history_id: tables.storage().read_history_id().await?,
+            segments: table.segments.values().cloned().collect(),
+            files: table.list_files(),
+        };
+        let id = format!("{}-{:04x}", created_at.format("%Y%m%dT%H%M%SZ"), rand::random::<u16>());
+        // A prune that starts later sees the manifest, and one that starts after the summary keeps it.
+        self.series.write_record(MANIFESTS, &id, &manifest).await?;
+        self.check_not_pruned(prune_revision).await?;
+        self.series.write_record(SUMMARIES, &id, &summary).await?;
+        self.check_not_pruned(prune_revision).await?;
+        Ok(self.series.describe_backup(id, &summary, progress))
+    }
+
+    async fn check_not_pruned(&self, revision: i64) -> Result<(), PassError> {
+        if read_prune_revision(&self.writer.context.tables, &self.feed).await? == revision {
+            return Ok(());
+        }
+        Err(PassError::Outdated(Error::conflict("the location was pruned during the backup")))
+    }
+
+    /// Returns that of the newest backup, if its files can be assumed to be intact.
+    async fn read_previous_manifest(&self) -> Result<Option<Manifest>> {
+        if !self.trusts_earlier_copies {
+            return Ok(None);
+        }
+        let Some(newest) = self.series.list_backups().await?.into_iter().next() else {
+            return Ok(None);
+        };
+        match self.series.read_manifest(&newest.backup_id).await {
+            Err(error) if error.code == ErrorCode::DataCorrupted => Ok(None),
+            manifest => manifest.map(Some),
+        }
+    }
+
+    /// It reads the pack lists of only the segments that were added or removed since `previous`.
+    async fn list_missing_files(
+        &self,
+        table: &SavedTable,
+        previous: Option<&Manifest>,
+    ) -> Result<Vec<FileRef>, PassError> {
+        let tables = &self.writer.context.tables;
+        let mut known_ids = HashSet::<FileId>::new();
+        if let Some(previous) = previous {
+            let mut removed = previous.segments.clone();
+            removed.retain(|segment| !table.segments.contains_key(&segment.file.id));
+            let copies = self.series.location.open_storage(tables.catalog().clone());
+            // Without these lists, the workers read the copies of the packs again.
+            let packs = read_packs(&copies, removed).await.unwrap_or_default();
+            known_ids.extend(packs.values().flatten().chain(&previous.files).map(|file| file.id));
+        }
+        let mut added = Vec::from_iter(table.segments.values().cloned());
+        added.retain(|segment| !known_ids.contains(&segment.file.id));
+        let packs = read_packs(tables.storage(), added).await.map_err(PassError::Outdated)?;
+        if self.trusts_earlier_copies {
+            let names = self.series.list_names(RECEIPTS).await?;
+            // The same holds for damaged receipts.
+            let receipts = self.series.read_records::<Vec<FileId>>(RECEIPTS, names).await;
+            known_ids.extend(receipts.into_iter().flatten().flat_map(|(_, file_ids)| file_ids));
+        }
+        // The metadata is first, because it is collected soonest.
+        let mut files = table.list_files();
+        files.extend(packs.into_values().flatten());
+        files.retain(|file| !self.stored_ids.contains(&file.id) && known_ids.insert(file.id));
+        Ok(files)
+    }
+
+    async fn copy_files(&mut self, files: Vec<FileRef>) -> Result<(), PassError> {
+        let byte_count: u64 = files.iter().map(|file| file.length).sum();
+        tracing::info!(self.series.table, file_count = files.len(), byte_count, "copying a backup");
+        let tasks = self.writer.split_tasks(files, |file| file.length).into_iter();
+        let series = &self.series.address;
+        let mut reports =
+            self.writer.run_tasks(tasks.map(|files| CopyFiles { series: series.clone(), files }));
+        let mut errors = Vec::new();
+        while errors.len() < MAX_FAILED_TASK_COUNT
+            && let Some(CopyReport(outcomes)) = reports.try_next().await?
+        {
+            let mut last_error = None;
+            for (file, outcome) in outcomes {
+                self.copied_files.extend(matches!(outcome, CopyOutcome::Copied).then_some(file));
+                match outcome {
+                    CopyOutcome::Unreadable(error) => last_error = Some(error),
+                    _ => self.stored_ids.extend([file.id]),
+                }
+            }
+            errors.extend(last_error);
+        }
+        errors.pop().map_or(Ok(()), |error| Err(PassError::Outdated(error)))
+    }
+
+    async fn verify_objects(
+        &mut self,
+        head: &Snapshot,
+        previous: Option<&Manifest>,
+    ) -> Result<(), PassError> {
+        let mut columns = head.schema.blob_columns().to_vec();
+        columns.retain(|&index| head.schema.is_reference_column(index));
+        let mut skipped_ids = self.verified_segment_ids.clone();
+        skipped_ids
+            .extend(previous.iter().flat_map(|all| &all.segments).map(|segment| segment.file.id));
+        let entries = head
+            .segments
+            .iter()
+            .filter(|entry| !columns.is_empty() && !skipped_ids.contains(&entry.segment.file.id));
+        let tasks = Vec::from_iter(entries.map(|entry| VerifyObjects {
+            segment: entry.segment,
+            deleted: RoaringBitmap::clone(&entry.deleted),
+            columns: columns.clone(),
+        }));
+        let mut reports = self.writer.run_tasks(tasks.into_iter());
+        while let Some(report) = reports.try_next().await? {
+            let (segment_id, errors) = report.map_err(PassError::Outdated)?;
+            self.verified_segment_ids.insert(segment_id);
+            self.damaged_objects.extend(errors);
+        }
+        Ok(())
+    }
+}
+
+/// Returns the version up to which all erasures of `head` had finished, given the `erasures` that
+/// were listed before it was read.
+fn find_erased_version(
+    erasures: &[ErasureStatus],
+    table_id: TableId,
+    head: &Snapshot,
+    floor: u64,
+) -> u64 {
+    let erasures = || erasures.iter().filter(|erasure| erasure.table_id == table_id);
+    let unfinished = erasures().filter(|erasure| erasure.finished_at.is_none());
+    let last_version = head.blocklist.erasure_marks.last_version;
+    // An erasure gets its record just after its takedown, and loses it long after its versions expire.
+    let is_starting =
+        last_version > floor && erasures().all(|erasure| erasure.version < last_version);
+    let versions =
+        unfinished.map(|erasure| erasure.version).chain(is_starting.then_some(last_version));
+    versions.min().map_or(head.id.version, |version| version - 1)
+}

@@ -1,0 +1,46 @@
+//! Incremental backups of a table. See journal/backups.md.
+//!
+//! A backup is the table's keys at one revision, in the form of the catalog's archive, and the files
+//! that they name. The backups of one table at one URL form a `series`, and share their files.
+//!
+//! 1. `create` has the workers copy the files that the previous backup lacks.
+//! 2. `feed` sends later takedowns to each series.
+//! 3. `restore` has the workers upload the files under new names, and `publication` writes the
+//!    keys of a new table that names those. So no file name or table ID ever returns.
+//! 4. `prune` deletes backups, and the files that neither a backup nor the table needs.
+
+mod create;
+mod feed;
+mod later_takedowns;
+mod prune;
+mod publication;
+mod renaming;
+mod restore;
+mod restore_record;
+mod saved_table;
+mod series;
+mod tasks;
+
+use pinrank_catalog::FormatLevel;
+use pinrank_core::Result;
+use pinrank_core::api::{BackupList, ListBackups};
+
+pub(crate) use self::renaming::FileRenaming;
+pub(crate) use self::restore_record::RestoredFileCache;
+use self::series::Series;
+use crate::Tables;
+
+impl Tables {
+    /// Lists the complete backups at a URL.
+    pub async fn list_backups(&self, action: ListBackups) -> Result<BackupList> {
+        let location = self.storage().open_backup_location(&action.url, false).await?;
+        let series = Series::list(&location, action.source_table.as_deref()).await?;
+        let backups = Series::list_all_backups(&series).await?;
+        Ok(BackupList { backups: backups.into_iter().map(|(_, info)| info).collect() })
+    }
+
+    /// A coordinator of release 0.2.0 would send no takedowns, and delete the files of a restore.
+    async fn require_backup_support(&self) -> Result<()> {
+        self.catalog().require_format_level(FormatLevel::RELEASE_0_3, "backups").await
+    }
+}

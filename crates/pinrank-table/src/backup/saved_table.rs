@@ -1,0 +1,128 @@
+//! The versions of a table that a backup holds, as its keys describe them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt};
+use pinrank_catalog::KeyRange;
+use pinrank_core::api::TagInfo;
+use pinrank_core::{Error, FileId, FileRef, Result, TableId};
+use pinrank_storage::{ArchivedKeys, Storage};
+
+use crate::keys::{TableKeys, format_head_key};
+use crate::log::{LogRecord, TableState};
+use crate::segment::read_pack_lists;
+use crate::{LogEntry, SegmentRef, Snapshot, Tables};
+
+const CONCURRENT_READ_COUNT: usize = 16;
+
+/// It has no index of dropped blobs, whose files name packs and so do not survive their renaming.
+pub(super) struct SavedTable {
+    /// Has only the keys of the backup.
+    pub tables: Tables,
+    pub table_id: TableId,
+    pub state: TableState,
+    pub tags: Vec<TagInfo>,
+    pub base_version: u64,
+    /// The base version, unless it is 0, and the tagged ones before it, oldest first.
+    pub checkpoints: Vec<Snapshot>,
+    /// All later versions.
+    pub log: Vec<(LogRecord, LogEntry)>,
+    pub segments: BTreeMap<FileId, SegmentRef>,
+    /// The patch, key, bar and history files.
+    pub auxiliary_files: BTreeSet<FileRef>,
+    /// The files of `checkpoints` and `log`.
+    metadata_files: Vec<FileRef>,
+}
+
+/// Reads the keys of the table, without those of imports.
+pub(super) async fn read_keys(tables: &Tables, name: &str, id: TableId) -> Result<ArchivedKeys> {
+    let keys = TableKeys(id);
+    let mut ranges = keys.list_metadata_ranges().to_vec();
+    ranges.push(keys.log_range(0..=u64::MAX));
+    ranges.extend([format_head_key(name)?, keys.lineage_key()].map(KeyRange::key));
+    ArchivedKeys::read(tables.catalog(), ranges).await
+}
+
+impl SavedTable {
+    /// `storage` has the files that `keys` name. `cluster` only provides the clock.
+    pub async fn load(
+        cluster: &Tables,
+        storage: Storage,
+        table_id: TableId,
+        keys: &ArchivedKeys,
+    ) -> Result<Self> {
+        let tables = Tables::new(keys.load_catalog().await?, storage, cluster.clock().clone());
+        let table_log = tables.open_log(table_id);
+        let (state, _) = table_log.read_state().await?;
+        let (view, tags) = tokio::try_join!(table_log.read_view(), tables.read_tags(table_id))?;
+        let base_version = view.collector.base_version;
+        let mut auxiliary_files = BTreeSet::from_iter(tables.list_history_files(table_id).await?);
+        let (mut checkpoints, mut segments, mut metadata_files) =
+            <(Vec<_>, Vec<_>, Vec<_>)>::default();
+        for (&version, record) in view.checkpoints.range(..=base_version) {
+            if version == base_version || tags.iter().any(|tag| tag.version == version) {
+                let mut snapshot = record.read_snapshot(tables.storage()).await?;
+                snapshot.dropped_blobs = Default::default();
+                segments.extend(snapshot.list_segments());
+                auxiliary_files.extend(snapshot.list_auxiliary_files());
+                metadata_files.extend(record.list_base_files().chain(record.payload.get_file()));
+                checkpoints.push(snapshot);
+            }
+        }
+        let storage = tables.storage();
+        let reads = (table_log.read_records(base_version + 1..=view.head_version, None))
+            .map_ok(|record| async move {
+                let entry = record.payload.read(storage).await?;
+                Ok((record, LogEntry { dropped_blobs: None, ..entry }))
+            })
+            .try_buffered(CONCURRENT_READ_COUNT);
+        let log: Vec<_> = reads.boxed().try_collect().await?;
+        for (record, entry) in &log {
+            segments.extend(entry.added_segments.iter().cloned());
+            auxiliary_files.extend(entry.list_auxiliary_files());
+            metadata_files.extend(record.payload.get_file());
+        }
+        let segments = segments.into_iter().map(|segment| (segment.file.id, segment)).collect();
+        Ok(Self {
+            tables,
+            table_id,
+            state,
+            tags,
+            base_version,
+            checkpoints,
+            log,
+            segments,
+            auxiliary_files,
+            metadata_files,
+        })
+    }
+
+    /// Lists all files but the packs.
+    pub fn list_files(&self) -> Vec<FileRef> {
+        let segments = self.segments.values();
+        let files =
+            segments.flat_map(|segment| segment.pack_list.into_iter().chain([segment.file]));
+        let other_files = self.metadata_files.iter().chain(&self.auxiliary_files).copied();
+        Vec::from_iter(other_files.chain(files))
+    }
+
+    /// Replays the log.
+    pub async fn build_head(&self) -> Result<Snapshot> {
+        let entries =
+            self.log.iter().map(|(record, entry)| (entry.clone(), record.summary.clone()));
+        let (table_id, base) = (self.table_id, self.checkpoints.last().cloned());
+        let head = Snapshot::replay_entries(table_id, base, entries.collect()).await?;
+        head.ok_or_else(|| Error::data_corrupted(format!("table {table_id} has no version")))
+    }
+}
+
+/// Returns the packs of each of `segments`.
+pub(super) async fn read_packs(
+    storage: &Storage,
+    segments: Vec<SegmentRef>,
+) -> Result<BTreeMap<FileId, Vec<FileRef>>> {
+    let lists = read_pack_lists(storage, segments).map(|(segment, usages)| {
+        Ok((segment.file.id, usages?.iter().map(|usage| usage.pack).collect()))
+    });
+    lists.try_collect().await
+}

@@ -1,0 +1,260 @@
+"""Follows the runbooks of docs/backups.md, with their own commands."""
+
+import json
+import os
+import shutil
+import subprocess
+from datetime import datetime, timezone
+
+import pyarrow as pa
+import pytest
+
+from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
+from support.data import QUERIES, create_table, generate_photos, get_ids
+from support.oracle import assert_rows_equal
+from support.runbooks import Load, read_rows, run_runbook
+from support.s3 import S3
+
+ROWS = generate_photos(3000, blob_bytes=200)
+
+
+def run_backup(cluster, *arguments, error=None):
+    """Return the result of `pinrank backup`, which must fail with `error` if that is given."""
+    command = [BINARY_PATH, "backup", *map(str, arguments), "--json"]
+    environment = os.environ | cluster.get_environment()
+    process = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert (process.returncode == 0) == (error is None), process.stderr
+    assert (error or "") in process.stderr
+    return json.loads(process.stdout or "null")
+
+
+def list_backups(cluster, url):
+    return run_backup(cluster, "list", url)["backups"]
+
+
+def wait_for_takedowns(cluster, url):
+    now = datetime.now(timezone.utc)
+    wait_until(
+        lambda: datetime.fromisoformat(list_backups(cluster, url)[0]["takedowns_until"]) > now
+    )
+
+
+def read_version(table, **selector):
+    return table.scan(columns=["*"], **selector).to_arrow().sort_by("id")
+
+
+def list_copies(location):
+    return sorted(location.glob("*/files/*"), key=lambda path: path.stat().st_size)
+
+
+def damage_file(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    objects = tmp_path_factory.mktemp("objects")
+    directory = tmp_path_factory.mktemp("site") / "cluster"
+    with Cluster(directory, f"--reference-prefix={objects}") as cluster:
+        cluster.client, cluster.objects = cluster.connect_client(), objects
+        yield cluster
+
+
+@pytest.fixture
+def s3(tmp_path, monkeypatch):
+    if not shutil.which("minio"):
+        pytest.skip("minio is not on PATH")
+    with S3(tmp_path) as s3:
+        s3.call("PUT", "/backups")
+        for name, value in s3.get_environment().items():
+            monkeypatch.setenv(f"PINRANK_BACKUP_{name}", value)
+        yield s3
+
+
+def test_runbook_restores_a_lost_site_from_a_bucket(s3, tmp_path):
+    url, options = "s3://backups/site", ["--store=none", "--replicas=2", "--retain-versions=1000"]
+    with Cluster(tmp_path / "lost", *options) as lost:
+        table = create_table(lost.connect_client(), "photos", ROWS)
+        tag = table.create_tag("evidence")
+        table.take_down(range(2000, 2010), reason="before")
+        with Load(table, ROWS) as load:
+            run_runbook(lost, "backups.md", "Creating backups", URL=url)
+            load.wait_for_progress()
+        table.update({"agency_id": 99}, ids=[2020])
+        table.merge(pa.table({"id": range(2030, 2050), "caption": ["revoked"] * 20}))
+        version = table.delete([2060]).version
+        table.compact()
+        backup = run_backup(lost, "create", "photos", url)
+        assert backup["copied_bytes"] > 0
+        rows, tagged_rows = read_rows(table), read_version(table, tag="evidence")
+        old_rows, history = read_version(table, version=version), table.history()
+        table.upsert(generate_photos(5, first_id=9000))
+        table.take_down([2500, 2501, 9000], reason="court order")
+        wait_for_takedowns(lost, url)
+    shutil.rmtree(lost.data_directory)
+
+    with Cluster(tmp_path / "new") as new:
+        run_runbook(new, "backups.md", "After the loss of a site", URL=url)
+        table = new.connect_client().open_table("photos")
+        is_kept = [row_id not in (2500, 2501) for row_id in get_ids(rows)]
+        assert_rows_equal(read_rows(table), rows.filter(is_kept))
+        assert len(table.search(QUERIES[0], k=5000).to_arrow()) == len(rows) - 2
+        assert table.list_tags() == [tag]
+        assert_rows_equal(read_version(table, tag="evidence"), tagged_rows)
+        assert_rows_equal(read_version(table, version=version), old_rows)
+        assert table.history()[: len(history)] == history
+        assert table.history([2500])[-1]["reason"] == "court order"
+        assert table.upsert(ROWS.take([2000, 2500, 2600])).barred_ids == [2000, 2500]
+        table.restore_version(tag["version"])
+        assert {2000, 2500, *load.taken_down_ids}.isdisjoint(get_ids(read_rows(table)))
+        assert len(list_backups(new, url)) == 3
+
+        run_backup(new, "prune", "photos", url, "--keep=2", error="another cluster")
+        assert len(run_backup(new, "prune", "photos", url, "--keep=1")["deleted_backup_ids"]) == 2
+        run_backup(new, "prune", "photos", url, "--keep=0")
+        assert b"<Key>" not in s3.call("GET", "/backups", query="list-type=2")
+
+
+def test_backup_copies_only_new_files_and_its_restore_shares_none(cluster, tmp_path):
+    table = create_table(cluster.client, "original", ROWS)
+    first = run_backup(cluster, "create", "original", tmp_path)
+    assert first["copied_bytes"] == sum(path.stat().st_size for path in list_copies(tmp_path))
+    assert run_backup(cluster, "create", "original", tmp_path)["copied_file_count"] == 0
+    table.upsert(generate_photos(10, first_id=3000, blob_bytes=200))
+    table.compact()
+    pack_bytes = 3000 * 200
+    assert (
+        run_backup(cluster, "create", "original", tmp_path)["copied_bytes"]
+        < first["copied_bytes"] - pack_bytes / 2
+    )
+
+    run_backup(cluster, "restore", "original", tmp_path, error="ALREADY_EXISTS")
+    table.take_down([7])
+    options = [f"--backup-id={first['backup_id']}", "--new-name=copy"]
+    assert (
+        run_backup(cluster, "restore", "original", tmp_path, *options)["later_takedown_count"] == 1
+    )
+    cluster.client.drop_table("original")
+    copy = cluster.client.open_table("copy")
+    store_path = cluster.data_directory / "store/files"
+    wait_until(lambda: not any((store_path / path.name).exists() for path in list_copies(tmp_path)))
+    assert_rows_equal(read_rows(copy), ROWS.filter([index != 7 for index in range(3000)]))
+
+    copy.take_down([8])
+    run_backup(cluster, "restore", "original", tmp_path)
+    ids = get_ids(read_rows(cluster.client.open_table("original")))
+    assert ids == [row_id for row_id in range(3010) if row_id not in (7, 8)]
+
+
+def test_erased_rows_stay_erased_and_leave_the_location_with_their_backups(cluster, tmp_path):
+    rows = generate_photos(100, blob_bytes=200, seed=38)
+    table, image = create_table(cluster.client, "erased", rows), rows["image"][5].as_py()
+    run_backup(cluster, "create", "erased", tmp_path)
+    table.erase([5], wait=True)
+    wait_until(lambda: list_backups(cluster, tmp_path)[0]["may_hold_erased_rows"])
+
+    result = run_backup(cluster, "restore", "erased", tmp_path, "--new-name=erased-copy")
+    cluster.client.open_table("erased-copy").wait_for_erasure(
+        result["erasure_id"], timeout_seconds=60
+    )
+    assert find_files([cluster.data_directory], image) == []
+
+    run_backup(cluster, "prune", "erased", tmp_path, "--erased", error="no backup of table")
+    assert find_files([tmp_path], image)
+    run_runbook(cluster, "backups.md", "Erasures", TABLE="erased", URL=str(tmp_path))
+    assert [backup["may_hold_erased_rows"] for backup in list_backups(cluster, tmp_path)] == [False]
+    assert find_files([tmp_path], image) == []
+    run_backup(cluster, "restore", "erased", tmp_path, "--new-name=pruned-copy")
+    assert_rows_equal(read_rows(cluster.client.open_table("pruned-copy")), read_rows(table))
+
+
+def test_damage_fails_a_restore_which_continues_after_the_repair(cluster, tmp_path):
+    table = create_table(cluster.client, "damaged", ROWS)
+    run_backup(cluster, "create", "damaged", tmp_path)
+    (segment,) = (path for path in list_copies(tmp_path) if path.read_bytes()[:4] == b"PAR1")
+    damage_file(segment)
+    arguments = ["restore", "damaged", tmp_path, "--new-name=repaired"]
+    run_backup(cluster, *arguments, error="DATA_CORRUPTED")
+    assert "repaired" not in cluster.client.list_tables()
+    table.collect_garbage()
+
+    assert run_backup(cluster, "create", "damaged", tmp_path, "--verify")["copied_file_count"] == 1
+    # The first attempt has uploaded the pack, so the second does not read it.
+    (pack,) = (path for path in list_copies(tmp_path) if path.read_bytes()[:4] == b"PRP\x02")
+    pack.unlink()
+    run_backup(cluster, *arguments)
+    assert_rows_equal(read_rows(cluster.client.open_table("repaired")), ROWS)
+
+    run_backup(cluster, *arguments[:-1], "--new-name=cancelled", error=pack.name)
+    run_backup(cluster, "cancel-restore", "cancelled")
+    run_backup(cluster, "cancel-restore", "cancelled", error="NOT_FOUND")
+
+
+def test_failed_backup_resumes_without_its_copied_files(cluster, tmp_path):
+    store_path = cluster.data_directory / "store/files"
+    rows = generate_photos(100, blob_bytes=200, seed=39)
+    create_table(cluster.client, "resumed", rows)
+    (pack,) = find_files([store_path], rows["image"][0].as_py())
+    damage_file(pack)
+    run_backup(cluster, "create", "resumed", tmp_path, error=pack.name)
+    assert list_backups(cluster, tmp_path) == []
+    assert list_copies(tmp_path)
+    damage_file(pack)
+    assert run_backup(cluster, "create", "resumed", tmp_path)["copied_file_count"] == 1
+
+
+def test_missing_takedowns_are_reported_and_refuse_a_restore(cluster, tmp_path):
+    def list_causes():
+        return [problem["cause"] for problem in cluster.client.get_status()["problems"]]
+
+    location, moved_location = tmp_path / "mounted", tmp_path / "unmounted"
+    table = create_table(cluster.client, "unmounted", ROWS[:10])
+    run_backup(cluster, "create", "unmounted", location)
+    location.rename(moved_location)
+    table.take_down([1])
+    wait_until(lambda: "backup_behind" in list_causes())
+    run_backup(cluster, "create", "unmounted", location, error="Mount that location")
+    moved_location.replace(location)
+    wait_until(lambda: "backup_behind" not in list_causes())
+
+    for path in location.glob("*/takedowns/*"):
+        path.unlink()
+    run_backup(
+        cluster, "restore", "unmounted", location, "--new-name=refused", error="lacks the takedowns"
+    )
+
+
+def test_changed_referenced_objects_are_reported(cluster, tmp_path):
+    paths = [cluster.objects / f"{index}.jpg" for index in range(4)]
+    for path in paths:
+        path.write_bytes(path.name.encode())
+    rows = pa.table(
+        {"id": range(4), "embedding": ROWS["embedding"][:4], "image": list(map(str, paths))}
+    )
+    table = cluster.client.create_table(
+        "referenced", rows, vector_column="embedding", reference_columns=["image"]
+    )
+    table.delete([0])
+    paths[0].unlink()
+    paths[1].write_bytes(b"other")
+    result = run_backup(cluster, "create", "referenced", tmp_path, error="1 referenced objects")
+    assert str(paths[1]) in result["damaged_objects"][0]
+    run_backup(cluster, "restore", "referenced", tmp_path, "--new-name=referenced-copy")
+    images = (
+        cluster.client.open_table("referenced-copy").get([2], columns=["image"]).to_arrow()["image"]
+    )
+    assert images.to_pylist() == [b"2.jpg"]
+
+
+def test_unusable_locations_and_tokens_are_refused(cluster, tmp_path):
+    create_table(cluster.client, "refusals", ROWS[:10])
+    run_backup(cluster, "create", "refusals", "relative/path", error="absolute directory")
+    run_backup(cluster, "create", "refusals", cluster.data_directory / "store/a", error="is inside")
+    run_backup(cluster, "restore", "absent", tmp_path, error="has no backup")
+    token = cluster.client.create_token("admin", tables=["refusals"])["token"]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cluster, "token", token)
+        run_backup(cluster, "create", "refusals", tmp_path, error="PERMISSION_DENIED")
+    assert list(tmp_path.iterdir()) == []
