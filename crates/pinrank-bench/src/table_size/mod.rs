@@ -126,7 +126,8 @@ impl Run<'_> {
         let upsert_rows = async |numbers: std::ops::Range<u64>| {
             let rows = *rows;
             let batch = spawn_blocking(move || rows.create_batch(&numbers.collect_vec())).await?;
-            anyhow::Ok(drop(table.upsert(batch).await?))
+            table.upsert(batch).await?;
+            anyhow::Ok(())
         };
         let ranges = stream::iter(divide_range(0, rows.row_count)).map(Ok);
         ranges.try_for_each_concurrent(CONCURRENT_LOAD_COUNT, upsert_rows).await?;
