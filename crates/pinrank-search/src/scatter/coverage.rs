@@ -119,10 +119,7 @@ impl<O: Operation> Scatterer<O> {
         let mut check_timer = pin!(sleep_until(
             start_time + traffic_class.get_lateness_margin().min(CHECK_INTERVALS.1)
         ));
-        if progress.request.is_duplicated && !self.prefers_first_group {
-            self.assign_shards(&mut progress)?;
-            self.add_duplicates(&mut progress)?;
-        }
+        let mut needs_duplicates = progress.request.is_duplicated && !self.prefers_first_group;
         loop {
             self.assign_shards(&mut progress)?;
             let new_attempts = &progress.attempts[deliveries.count_parts()..];
@@ -135,6 +132,11 @@ impl<O: Operation> Scatterer<O> {
             }
             if !parts.is_empty() {
                 self.batcher.send_parts(parts, traffic_class);
+            }
+            // They are added after the first parts, so that every reply wakes the request.
+            if std::mem::take(&mut needs_duplicates) {
+                self.add_duplicates(&mut progress)?;
+                continue;
             }
             tokio::select! {
                 biased;
