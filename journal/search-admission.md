@@ -95,6 +95,21 @@ The capacity was measured at rankings of 461 ms, and the overload ran at 128 ms,
 between those two points. Commit 57dc0b7 did that, and was reverted: it had not run on separate machines, it would lengthen takedowns, which already missed their limit, and the model's p99 under overload
 exceeded its test's 300 ms.
 
+## The delay of a lone token
+
+A cycle of the scan takes a fixed time to read the rows, plus a time for each query. So at a cycle of C it uses 1 - read time / C of the capacity, and the two points above give a read time of about 17 ms.
+A constant delay is therefore too short for a large table, or needlessly long for a small one. The latency at ordinary load exceeds the read time, so a multiple of it bounds the loss.
+
+| Least delay of a lone token | Capacity used at 3 times the load, with read times of 11; 17 ms | Note |
+| --- | --- | --- |
+| 100 ms, or 1.5 times the latency when the congestion began | 92%; 88% | |
+| 2.5 times that latency | Not measured | The nodes have queued by then, so it is nearly always the maximum. The p99 with a read time of 6 ms rose from 254 to 415 ms |
+| 3 times the lowest recent latency | 92%; 91% | |
+| 4 times | 93%; 93% | |
+| **5 times** | 95%; 95% | Unchanged with a read time of 6 ms. With 17 ms, the answered searches' p99 is 556 ms instead of 260 |
+
+These are the model's figures with 10 coordinators. The benchmark divides by the best 4 s just above the capacity, which noise raises, so the choice leaves a margin.
+
 ## The client
 
 The throttle is removed. It cut the messages of refused searches, but was a second controller, and shared its refusals among all threads of a client.

@@ -25,6 +25,9 @@ const SHARED_DELAY_FACTOR: f64 = 0.3;
 /// idle. That raises it to at most [`MAX_BASE_FACTOR`] times the target.
 const BASE_LATENCY_FACTOR: f64 = 1.5;
 const MAX_BASE_FACTOR: f64 = 3.0;
+/// A token that delays no other is allowed this multiple of the normal latency, within the same
+/// bound. Reading the rows once then takes under a tenth of a scan, and the rest is useful work.
+const NORMAL_LATENCY_FACTOR: f64 = 5.0;
 /// The mean latency follows at most 32 searches.
 const MIN_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 /// The searches that wait may need this multiple of the target, which absorbs a stall or a burst.
@@ -65,6 +68,9 @@ pub struct Limits {
     latency_time: Option<Instant>,
     /// The least `latency` since the present congestion began.
     base_latency: Duration,
+    /// The least `latency` in seconds within about [`LONG_WINDOW`] without congestion. Unlike
+    /// `base_latency`, it ignores the queue that the nodes build before a congestion begins.
+    normal_latency_seconds: f64,
 }
 
 impl Limits {
@@ -82,6 +88,7 @@ impl Limits {
             latency: Duration::ZERO,
             latency_time: None,
             base_latency: Duration::MAX,
+            normal_latency_seconds: f64::INFINITY,
         }
     }
 
@@ -130,6 +137,9 @@ impl Limits {
         let is_congested = is_recent(self.congestion_time, now);
         self.base_latency =
             if is_congested { self.base_latency.min(self.latency) } else { self.latency };
+        let growth = if is_congested { 1.0 } else { interval.div_duration_f64(LONG_WINDOW).exp() };
+        self.normal_latency_seconds =
+            (self.normal_latency_seconds * growth).min(self.latency.as_secs_f64());
     }
 
     fn is_shared(&self, now: Instant) -> bool {
@@ -163,10 +173,17 @@ impl Limits {
         let relative_demand = demand / self.max_demand.get_value(now).max(demand).max(1.0);
         let charged_demand = demand.max(total_demand * relative_demand.powi(2));
         let load = charged_demand / self.traffic.get_capacity(now).max(1.0);
-        let min_factor = (BASE_LATENCY_FACTOR
-            * self.base_latency.div_duration_f64(self.target_delay))
-        .clamp(if self.is_shared(now) { SHARED_DELAY_FACTOR } else { 1.0 }, MAX_BASE_FACTOR);
-        (MAX_DELAY_FACTOR / load.max(1.0).powi(4)).max(min_factor)
+        (MAX_DELAY_FACTOR / load.max(1.0).powi(4)).max(self.compute_min_delay_factor(now))
+    }
+
+    /// Returns the allowed delay of a token that overloads the cluster, as a multiple of the target.
+    fn compute_min_delay_factor(&self, now: Instant) -> f64 {
+        let base_seconds = BASE_LATENCY_FACTOR * self.base_latency.as_secs_f64();
+        let (seconds, min_factor) = match self.is_shared(now) {
+            true => (base_seconds, SHARED_DELAY_FACTOR),
+            false => (base_seconds.max(NORMAL_LATENCY_FACTOR * self.normal_latency_seconds), 1.0),
+        };
+        (seconds / self.target_delay.as_secs_f64()).clamp(min_factor, MAX_BASE_FACTOR)
     }
 
     /// Returns the cost that `flow` has lately completed in `delay_factor` times the target.

@@ -67,6 +67,9 @@ struct Report {
 struct History {
     outcomes: Vec<Outcome>,
     max_running_query_count: usize,
+    /// The mean share of the capacity that the scan used in the last second of the event. Answers come
+    /// in waves, so counting them would be less exact.
+    final_utilization: f64,
 }
 
 impl History {
@@ -97,6 +100,18 @@ async fn simulate_event(
     coordinator_count: usize,
     apply_event: impl Fn(u64, &mut Conditions),
 ) -> History {
+    let history = simulate_scan(coordinator_count, READ_SECONDS, apply_event).await;
+    let recovery = history.summarize(EDITORS, 9000..10_000);
+    assert!(recovery.refused_count == 0 && recovery.p99_ms <= 50);
+    history
+}
+
+/// Like [`simulate_event`], for a cycle that reads the rows in `read_seconds`.
+async fn simulate_scan(
+    coordinator_count: usize,
+    read_seconds: f64,
+    apply_event: impl Fn(u64, &mut Conditions),
+) -> History {
     println!("{coordinator_count} coordinators");
     let create_coordinator = |_| Arc::new(Admission::new(&SearchConfig::default()));
     let coordinators = Vec::from_iter((0..coordinator_count).map(create_coordinator));
@@ -105,7 +120,7 @@ async fn simulate_event(
     let (scan_sender, scan_receiver) = std::sync::mpsc::channel();
     // Each has its vector count, the fraction of the cycle that it has left, and its signal.
     let mut scans: Vec<(usize, f64, oneshot::Sender<()>)> = Vec::new();
-    let (mut outcomes, mut max_running_query_count) = (Vec::new(), 0);
+    let (mut outcomes, mut max_running_query_count, mut final_utilization) = (Vec::new(), 0, 0.0);
     let (mut pending_counts, origin) = ([0; 4], Instant::now());
     for elapsed_ms in 0..11_000 {
         let sources = vec![Source::new(EDITORS, 1, EDITOR_RATE)];
@@ -145,8 +160,11 @@ async fn simulate_event(
         scans.extend(scan_receiver.try_iter());
         let query_count: usize = scans.iter().map(|scan| scan.0).sum();
         max_running_query_count = max_running_query_count.max(query_count);
-        let progress = 0.001 * conditions.speed / (READ_SECONDS + query_count as f64 / CAPACITY);
+        let progress = 0.001 * conditions.speed / (read_seconds + query_count as f64 / CAPACITY);
         scans.iter_mut().for_each(|scan| scan.1 -= progress);
+        if (EVENT_MS.end - 1000..EVENT_MS.end).contains(&elapsed_ms) {
+            final_utilization += progress * query_count as f64 / CAPACITY;
+        }
         scans
             .extract_if(.., |scan| scan.1 < progress / 2.0)
             .for_each(|scan| scan.2.send(()).unwrap());
@@ -157,10 +175,21 @@ async fn simulate_event(
     }
     assert!(searches.is_empty());
     println!("at most {max_running_query_count} vectors ran");
-    let history = History { outcomes, max_running_query_count };
-    let recovery = history.summarize(EDITORS, 9000..10_000);
-    assert!(recovery.refused_count == 0 && recovery.p99_ms <= 50);
-    history
+    History { outcomes, max_running_query_count, final_utilization }
+}
+
+/// On separate machines, reading the rows took about 17 ms of a cycle.
+#[tokio::test(start_paused = true)]
+async fn overload_is_answered_at_capacity_if_reading_the_rows_is_slow() {
+    for (coordinator_count, read_seconds) in itertools::iproduct!([1, 10, 22], [0.011, 0.017]) {
+        let history = simulate_scan(coordinator_count, read_seconds, |_, conditions| {
+            conditions.sources[0].rate = 3.0 * CAPACITY;
+        });
+        let history = history.await;
+        assert!(history.final_utilization >= 0.93, "{}", history.final_utilization);
+        let recovery = history.summarize(EDITORS, 9000..10_000);
+        assert!(recovery.refused_count == 0 && recovery.p99_ms <= 100);
+    }
 }
 
 #[tokio::test(start_paused = true)]
