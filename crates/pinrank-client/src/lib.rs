@@ -32,7 +32,8 @@ pub use batch_size::{find_batch_end, measure_array, measure_rows};
 pub use client::{ChangeStream, Client, ClientOptions, WriteData};
 pub use fetch::BlobFetcher;
 pub use pinrank_core::{
-    Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api, parse_json_value,
+    Error, ErrorCode, IdType, LeaseId, Metric, Result, RowId, RowIdRef, RowIds, SnapshotId, api,
+    parse_json_value,
 };
 pub use pinrank_rpc::ClientTls;
 pub use statistics::StreamStatistics;

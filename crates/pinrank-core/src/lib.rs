@@ -14,6 +14,7 @@ pub mod memory_limit;
 pub mod memory_pool;
 mod metrics;
 mod predicate;
+mod row_id;
 pub mod row_size;
 mod scalar;
 mod schema;
@@ -29,10 +30,16 @@ pub use huge_pages::advise_huge_pages;
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
-pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json, parse_json_value};
+pub use json::{
+    JsonRowWriter, convert_value, format_id_column, format_values, parse_exact_json,
+    parse_json_value,
+};
 pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
     KeyPredicate, MAX_PREDICATE_BYTES, Predicate,
+};
+pub use row_id::{
+    IdType, MAX_ID_BYTES, MAX_ID_LIST_BYTES, RowId, RowIdRef, RowIds, RowIdsBuilder, positional_ids,
 };
 pub use scalar::is_utc_zone;
 pub use schema::{

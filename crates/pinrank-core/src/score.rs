@@ -70,7 +70,7 @@ fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64) -> f64
 
 /// Orders `(score, row ID)` pairs by rank: score descending, then ID ascending.
 #[inline]
-pub fn compare_ranks(left: (f64, i64), right: (f64, i64)) -> Ordering {
+pub fn compare_ranks<I: Ord>(left: (f64, I), right: (f64, I)) -> Ordering {
     right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
 }
 

@@ -86,7 +86,7 @@ pub struct ScanQuery {
 pub struct Hit {
     /// The value of `compute_score`.
     pub score: f64,
-    /// The row ID.
+    /// The row ID if it is an integer, and else 0.
     pub id: i64,
     /// The index of the row's segment in [`ScanQuery::targets`].
     pub target_index: u32,
@@ -94,8 +94,14 @@ pub struct Hit {
     pub position: u32,
 }
 
-impl Hit {
-    pub(crate) fn compare_rank(&self, other: &Self) -> Ordering {
-        compare_ranks((self.score, self.id), (other.score, other.id))
+impl ScanQuery {
+    /// Orders two hits of the query by rank.
+    #[inline]
+    pub(crate) fn compare_hits(&self, left: &Hit, right: &Hit) -> Ordering {
+        let get_id = |hit: &Hit| {
+            self.targets[hit.target_index as usize].index.ids.get_id(hit.position as usize)
+        };
+        compare_ranks((left.score, left.id), (right.score, right.id))
+            .then_with(|| get_id(left).cmp(&get_id(right)))
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use pinrank_core::{Metric, Result};
+use pinrank_core::{Metric, Result, RowIds};
 
 use crate::codes::{Prefilter, RowCodes, RowOrder};
 use crate::memory::LINE_BYTES;
@@ -24,7 +24,7 @@ pub struct SegmentIndex {
     pub(crate) metric: Metric,
     pub(crate) dimension: usize,
     pub(crate) vectors: VectorSource,
-    pub(crate) ids: ScalarBuffer<i64>,
+    pub(crate) ids: RowIds,
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
     pub(crate) prefilter: Option<Arc<Prefilter>>,
@@ -44,7 +44,7 @@ impl SegmentIndex {
         metric: Metric,
         dimension: usize,
         vectors: ScalarBuffer<f32>,
-        ids: ScalarBuffer<i64>,
+        ids: RowIds,
     ) -> Self {
         assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
         Self::build_from_source(metric, dimension, VectorSource::Memory(vectors), ids)
@@ -56,7 +56,7 @@ impl SegmentIndex {
         metric: Metric,
         dimension: usize,
         vectors: VectorSource,
-        ids: ScalarBuffer<i64>,
+        ids: RowIds,
     ) -> Result<Self> {
         assert!(
             (1..=MAX_PROVED_DIMENSION).contains(&dimension),

@@ -6,9 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
-use arrow::buffer::ScalarBuffer;
 use bytemuck::Pod;
-use pinrank_core::{Error, Metric, Result};
+use pinrank_core::{Error, Metric, Result, RowIds};
 
 use crate::codes::{NibbleCodes, Prefilter, RowCodes};
 use crate::memory::allocate_zeroed;
@@ -129,7 +128,7 @@ impl SegmentIndex {
         metric: Metric,
         dimension: usize,
         vectors: VectorSource,
-        ids: ScalarBuffer<i64>,
+        ids: RowIds,
         mut bytes: &[u8],
     ) -> Result<Self> {
         let (bytes, header) = (&mut bytes, create_header(metric, dimension, ids.len()));

@@ -7,7 +7,7 @@ use std::ops::{Add, AddAssign, Range};
 use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, ToByteSlice};
-use pinrank_core::{BlobHandle, TableSchema};
+use pinrank_core::{BlobHandle, RowIdRef, RowIds, TableSchema};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -52,10 +52,14 @@ impl Fingerprint {
     }
 
     /// Adds the values of column `name` in the rows `ids`. They must have the column's type.
-    pub fn add_column(&mut self, name: &str, ids: &[i64], values: &ArrayRef) {
+    pub fn add_column(&mut self, name: &str, ids: &RowIds, values: &ArrayRef) {
         let name_hash = hash_bytes(name.as_bytes());
-        for (&id, hash) in ids.iter().zip(hash_values(values)) {
-            *self += Self(hash_bytes([name_hash, id as u64, hash].to_byte_slice()));
+        for (id, hash) in ids.iter().zip(hash_values(values)) {
+            let id_word = match id {
+                RowIdRef::Integer(id) => id as u64,
+                _ => id.visit_bytes(|bytes| XxHash3_64::oneshot_with_seed(name_hash, bytes)),
+            };
+            *self += Self(hash_bytes([name_hash, id_word, hash].to_byte_slice()));
         }
     }
 }

@@ -32,8 +32,8 @@ pub use blocklist::{
     DroppedBlocklist, LevelEdit,
 };
 pub use commit::{
-    LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowSource, TableWriter,
-    WriterContext,
+    LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowCondition, RowSource,
+    TableWriter, WriterContext,
 };
 pub use dropped_blobs::{DroppedBlobEdit, DroppedBlobIndex};
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
@@ -49,7 +49,7 @@ pub use patch::{
 };
 pub use segment::{
     BlockFile, ConversionMemory, PackUsage, SHARD_COUNT, Segment, SegmentDecoder, SegmentRef,
-    ShardId, StoredVectors, gather_columns, read_pack_list, write_segment,
+    ShardId, StoredVectors, gather_columns, read_pack_list, sort_ids, write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

@@ -2,9 +2,7 @@
 
 use arrow::array::{ArrayRef, RecordBatch};
 use pinrank_core::row_size::{MAX_ROW_BYTES, check_row_bytes, count_row_bytes, find_large_rows};
-use pinrank_core::{Result, TableSchema};
-
-use crate::ingest::get_supplied_ids;
+use pinrank_core::{Result, RowIds, TableSchema};
 
 /// A write that sets no more in a row is not refused for the row's other values. So a small update
 /// reads nothing, and works on any stored row.
@@ -17,7 +15,7 @@ pub(crate) fn check_input_rows(schema: &TableSchema, rows: &RecordBatch) -> Resu
     let columns = columns.filter(|(field, _)| !is_blob(field.name()));
     let columns = Vec::from_iter(columns.map(|(_, array)| array.clone()));
     let indexes = find_large_rows(&columns, MAX_ROW_BYTES);
-    check_rows(&columns, get_supplied_ids(schema, rows), indexes)
+    check_rows(&columns, &schema.get_ids(rows), indexes)
 }
 
 /// Refuses one of the whole stored `rows` that exceeds the limit with large values in `columns`.
@@ -27,7 +25,7 @@ pub(crate) fn check_assigned_rows(
     columns: &[usize],
 ) -> Result<()> {
     let indexes = find_large_values(rows.project(columns)?.columns());
-    check_rows(rows.columns(), get_supplied_ids(schema, rows), indexes)
+    check_rows(rows.columns(), &schema.get_ids(rows), indexes)
 }
 
 /// Returns the indexes of the rows whose new `values` require a check of the whole row.
@@ -35,9 +33,9 @@ pub(crate) fn find_large_values(values: &[ArrayRef]) -> Vec<usize> {
     find_large_rows(values, MAX_UNCHECKED_VALUE_BYTES)
 }
 
-fn check_rows(columns: &[ArrayRef], ids: &[i64], indexes: Vec<usize>) -> Result<()> {
+fn check_rows(columns: &[ArrayRef], ids: &RowIds, indexes: Vec<usize>) -> Result<()> {
     indexes.into_iter().try_for_each(|index| {
         check_row_bytes(count_row_bytes(columns, index..index + 1))
-            .map_err(|error| error.with_context(format_args!("ID {}", ids[index])))
+            .map_err(|error| error.with_context(format_args!("ID {}", ids.get_id(index))))
     })
 }

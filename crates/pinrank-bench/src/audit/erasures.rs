@@ -28,7 +28,7 @@ pub(super) async fn run_eraser(context: Arc<RecorderContext>, mut random: StdRng
         let (table, request_id) = (context.table.clone(), request_id + 1);
         let erase = Erase {
             table: table.clone(),
-            ids: vec![id],
+            ids: vec![id].into(),
             reason: String::new(),
             request_id: Some(request_id.to_string()),
         };

@@ -229,10 +229,10 @@ pub(super) async fn send_mutation(
         WriteRows { table: table.clone(), request_id: request_id.clone(), base_version, table_id };
     let (columns, mutation) = mutation.split_columns();
     let split_selector = |selector: &Selector| match selector {
-        Selector::Ids(ids) => (Some(ids.clone()), None),
+        Selector::Ids(ids) => (Some(ids.clone().into()), None),
         Selector::Predicate(predicate) => (None, Some(predicate.format_sql())),
         Selector::IdsAndPredicate(ids, predicate) => {
-            (Some(ids.clone()), Some(predicate.format_sql()))
+            (Some(ids.clone().into()), Some(predicate.format_sql()))
         }
     };
     match mutation {
@@ -296,11 +296,18 @@ pub(super) async fn send_mutation(
         Mutation::TakeDown(ids) => {
             let (ids, reason) = (ids.clone(), format!("request {number}"));
             client
-                .call_action(&TakeDown { table, ids, reason, request_id, base_version, table_id })
+                .call_action(&TakeDown {
+                    table,
+                    ids: ids.into(),
+                    reason,
+                    request_id,
+                    base_version,
+                    table_id,
+                })
                 .await
         }
         Mutation::LiftTakedown(ids) => {
-            client.call_action(&LiftTakedown { table, ids: ids.clone(), request_id }).await
+            client.call_action(&LiftTakedown { table, ids: ids.clone().into(), request_id }).await
         }
         Mutation::AddColumns(columns) => {
             let columns = columns.iter().map(|column| column.create_definition()).collect();

@@ -78,7 +78,7 @@ async fn look_up_steps(
     let list_rows = |step| schedule.list_final_rows(step).into_iter().take(rows_per_step);
     let prerequisites = steps.iter().filter_map(|&step| schedule.get_prerequisite(step));
     let row_indexes = steps.iter().copied().chain(prerequisites).flat_map(list_rows).unique();
-    let ids = row_indexes.map(|index| dataset.get_id(index)).collect();
+    let ids = Vec::from_iter(row_indexes.map(|index| dataset.get_id(index)));
     let table = Table::new(client.clone(), &dataset.options.table);
     let mut stream = table.get(ids).columns(["generation", "rights_status"]).await?;
     let mut states = HashMap::new();

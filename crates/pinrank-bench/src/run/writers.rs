@@ -131,7 +131,7 @@ impl LoadDriver {
                 client
                     .call_action(&TakeDown {
                         table,
-                        ids,
+                        ids: ids.into(),
                         reason,
                         request_id,
                         base_version,

@@ -202,7 +202,8 @@ impl Run<'_> {
     async fn measure_erasure(&mut self) -> Result<()> {
         let (table, ids) = (&self.requests.table, self.requests.reserve_takedown_ids(1)?);
         let (start, lease) = (self.meter.read_totals().await?, table.pin().await?);
-        let action = Erase { table: TABLE.into(), ids, reason: String::new(), request_id: None };
+        let action =
+            Erase { table: TABLE.into(), ids: ids.into(), reason: String::new(), request_id: None };
         let erasure_id = table.call_action(&action).await?.erasure_id;
         let action = DescribeErasure { table: TABLE.into(), erasure_id };
         while table.call_action(&action).await?.state != ErasureState::Expiring {

@@ -37,7 +37,10 @@ impl Requests {
     pub async fn take_down_ids(&self, ids: Vec<i64>) -> Result<Acknowledgment> {
         let action =
             serde_json::json!({"table": self.table.name(), "ids": [], "reason": "expired"});
-        Ok(self.table.call_action(&TakeDown { ids, ..serde_json::from_value(action)? }).await?)
+        Ok(self
+            .table
+            .call_action(&TakeDown { ids: ids.into(), ..serde_json::from_value(action)? })
+            .await?)
     }
 
     pub async fn take_down_rows(&self) -> Result<()> {
@@ -56,7 +59,7 @@ impl Requests {
 
     pub async fn get_rows(&self, index: u64) -> Result<()> {
         let numbers = self.rows.sample_rows(index, LOOKUP_ID_COUNT);
-        let ids = numbers.iter().map(|&number| self.rows.get_id(number)).collect();
+        let ids: Vec<_> = numbers.iter().map(|&number| self.rows.get_id(number)).collect();
         self.rows.check_rows(&numbers, &read_result(self.table.get(ids).columns(["rights"])).await?)
     }
 

@@ -22,6 +22,7 @@ impl Workload {
 fn select_rows(dataset: &Dataset, table: &Table, selector: &RowSelector) -> Vec<u64> {
     let is_selected = |&index: &u64| match selector {
         RowSelector::Ids(ids) => ids.contains(&dataset.get_id(index)),
+        RowSelector::RowIds(_) => unreachable!("the dataset has integer IDs"),
         RowSelector::Predicate(text) => match text.strip_prefix("id IN (") {
             Some(list) => list
                 .trim_end_matches(')')

@@ -2,8 +2,8 @@
 
 use chrono::{DateTime, Utc};
 use futures::{Stream, stream};
-use pinrank_core::Result;
 use pinrank_core::api::{HistoryPage, ListHistory};
+use pinrank_core::{Result, RowIds};
 
 use super::Table;
 
@@ -12,7 +12,7 @@ impl Table {
     /// `ids`, it has every write. A write with many IDs can span several pages.
     pub fn stream_history(
         &self,
-        ids: Option<Vec<i64>>,
+        ids: Option<RowIds>,
         since: Option<DateTime<Utc>>,
     ) -> impl Stream<Item = Result<HistoryPage>> {
         let action = ListHistory { table: self.name().to_owned(), ids, since, page_token: None };

@@ -5,8 +5,6 @@ mod partition;
 mod query;
 mod snapshot;
 
-use std::pin::pin;
-
 use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
 use futures::{Stream, TryStreamExt, stream};
@@ -15,7 +13,7 @@ use pinrank_core::api::{
     ReadRequest, RowSelector, TableDescription, TakedownInfo, TakedownList, Update, WriteCommand,
     WriteRows,
 };
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, RowIds, TableId};
 use serde_json::{Map, Value};
 
 pub use self::partition::Partition;
@@ -143,7 +141,7 @@ impl Table {
 
     /// Lists all barred IDs, or those among `ids`, by reading every page. The result has each ID
     /// that is barred throughout the call.
-    pub async fn list_takedowns(&self, ids: Option<Vec<i64>>) -> Result<TakedownList> {
+    pub async fn list_takedowns(&self, ids: Option<RowIds>) -> Result<TakedownList> {
         collect_takedowns(self.stream_takedowns(ids, None)).await
     }
 
@@ -151,7 +149,7 @@ impl Table {
     pub async fn list_dropped_takedowns(
         &self,
         table_id: TableId,
-        ids: Option<Vec<i64>>,
+        ids: Option<RowIds>,
     ) -> Result<TakedownList> {
         collect_takedowns(self.stream_takedowns(ids, Some(table_id))).await
     }
@@ -160,7 +158,7 @@ impl Table {
     /// [`Self::list_dropped_takedowns`], newest first. A takedown can span several pages.
     pub fn stream_takedowns(
         &self,
-        ids: Option<Vec<i64>>,
+        ids: Option<RowIds>,
         dropped_table_id: Option<TableId>,
     ) -> impl Stream<Item = Result<Vec<TakedownInfo>>> {
         let table = self.name().to_owned();
@@ -212,22 +210,15 @@ impl std::ops::Deref for Table {
 async fn collect_takedowns(
     pages: impl Stream<Item = Result<Vec<TakedownInfo>>>,
 ) -> Result<TakedownList> {
-    let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
-    let mut pages = pin!(pages);
-    while let Some(page) = pages.try_next().await? {
-        for takedown in page {
-            list.id_count += takedown.ids.len() as u64;
-            match list.takedowns.last_mut() {
-                Some(last)
-                    if last.version == takedown.version && last.reason == takedown.reason =>
-                {
-                    last.ids.extend(takedown.ids)
-                }
-                _ => list.takedowns.push(takedown),
-            }
-        }
-    }
-    Ok(list)
+    let parts: Vec<TakedownInfo> = pages.try_concat().await?;
+    let groups = parts
+        .chunk_by(|left, right| (left.version, &left.reason) == (right.version, &right.reason));
+    let takedowns = groups.map(|group| TakedownInfo {
+        ids: RowIds::concat(group.iter().map(|part| &part.ids)),
+        ..group[0].clone()
+    });
+    let id_count = parts.iter().map(|part| part.ids.len() as u64).sum();
+    Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token: None })
 }
 
 /// A coordinator without paging truncates the list, and sends no `next_page_token`.

@@ -2,8 +2,8 @@
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pinrank_core::Result;
 use pinrank_core::api::ReadRequest;
+use pinrank_core::{Result, RowIds};
 
 use crate::{Client, ResultStream};
 
@@ -26,13 +26,17 @@ impl Reader {
     }
 
     /// Finds the best `k` rows for the vector of each of the rows `ids`.
-    pub fn search_by_ids(&self, ids: Vec<i64>, k: usize) -> Query {
-        self.create_query(ReadRequest { vector_ids: Some(ids), k: Some(k), ..self.request.clone() })
+    pub fn search_by_ids(&self, ids: impl Into<RowIds>, k: usize) -> Query {
+        self.create_query(ReadRequest {
+            vector_ids: Some(ids.into()),
+            k: Some(k),
+            ..self.request.clone()
+        })
     }
 
     /// Reads the rows `ids` in that order, omitting those that do not exist.
-    pub fn get(&self, ids: Vec<i64>) -> Query {
-        self.create_query(ReadRequest { ids: Some(ids), ..self.request.clone() })
+    pub fn get(&self, ids: impl Into<RowIds>) -> Query {
+        self.create_query(ReadRequest { ids: Some(ids.into()), ..self.request.clone() })
     }
 
     /// Reads every row, in an order that is fixed for each version.

@@ -9,11 +9,11 @@ use super::acknowledgment::{Acknowledgment, TakedownList};
 use super::backup::{BackupList, CreatedBackup, PrunedBackups, RestoredBackup};
 use super::display::TableDisplay;
 use super::encoding::{
-    deserialize_ids, deserialize_rows, deserialize_time, deserialize_update_values,
-    deserialize_usable_values, deserialize_write_ids,
+    deserialize_rows, deserialize_time, deserialize_update_values, deserialize_usable_values,
 };
 use super::erasure::{ErasureList, ErasureStatus};
 use super::history::{ChangePage, HistoryPage};
+use super::id_lists::{deserialize_ids, deserialize_write_ids};
 use super::import::{
     ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
 };
@@ -21,7 +21,7 @@ use super::lineage::{DroppedTableList, Lineage, RelatedTableList};
 use super::lost_rows::{DiscardedRows, LostRowList};
 use super::results::*;
 use super::upgrade::UpgradeStatus;
-use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
+use crate::{Error, LeaseId, Metric, NodeId, Result, RowIds, TableId, TokenId};
 
 /// The record of a request ID with this prefix lasts until an hour after [`ReleaseImportRecords`].
 pub const IMPORT_REQUEST_ID_PREFIX: &str = "pinrank-import/";
@@ -127,7 +127,7 @@ define_actions! {
         pub table: String,
         /// Selects rows by ID.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
-        pub ids: Option<Vec<i64>>,
+        pub ids: Option<RowIds>,
         /// Selects rows by SQL predicate. With `ids`, a row must satisfy both.
         #[serde(rename = "where")]
         pub filter: Option<String>,
@@ -150,7 +150,7 @@ define_actions! {
         pub table: String,
         /// Selects rows by ID.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
-        pub ids: Option<Vec<i64>>,
+        pub ids: Option<RowIds>,
         /// Selects rows by SQL predicate. With `ids`, a row must satisfy both.
         #[serde(rename = "where")]
         pub filter: Option<String>,
@@ -193,7 +193,7 @@ define_actions! {
         pub table: String,
         /// The IDs.
         #[serde(deserialize_with = "deserialize_ids")]
-        pub ids: Vec<i64>,
+        pub ids: RowIds,
         /// Why, for `list_takedowns`.
         #[serde(default)]
         pub reason: String,
@@ -213,7 +213,7 @@ define_actions! {
         pub table: String,
         /// The IDs.
         #[serde(deserialize_with = "deserialize_ids")]
-        pub ids: Vec<i64>,
+        pub ids: RowIds,
         /// The reason of the takedown, which outlives the erasure.
         #[serde(default)]
         pub reason: String,
@@ -241,7 +241,7 @@ define_actions! {
         pub table: String,
         /// The IDs.
         #[serde(deserialize_with = "deserialize_ids")]
-        pub ids: Vec<i64>,
+        pub ids: RowIds,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
     } -> Acknowledgment;
@@ -252,7 +252,7 @@ define_actions! {
         pub table: String,
         /// Lists only these IDs.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
-        pub ids: Option<Vec<i64>>,
+        pub ids: Option<RowIds>,
         /// The `next_page_token` of the previous page.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub page_token: Option<String>,
@@ -267,7 +267,7 @@ define_actions! {
         pub table: String,
         /// Lists only the writes that changed these IDs, and only these of their IDs.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
-        pub ids: Option<Vec<i64>>,
+        pub ids: Option<RowIds>,
         /// Lists only the writes from this time on.
         #[serde(default, deserialize_with = "deserialize_time")]
         pub since: Option<DateTime<Utc>>,
@@ -690,32 +690,22 @@ define_actions! {
 }
 
 /// The rows that an update or a delete affects.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RowSelector {
-    /// The rows with these IDs.
+    /// The rows with these integer IDs.
     Ids(Vec<i64>),
+    /// The rows with these IDs of any type.
+    RowIds(RowIds),
     /// The rows for which this SQL predicate is true.
     Predicate(String),
 }
 
 impl RowSelector {
-    /// Builds a selector from a request's `ids` and `where`, sorting and deduplicating the IDs.
-    pub fn from_fields(ids: Option<Vec<i64>>, filter: Option<String>) -> Result<Self> {
-        match (ids, filter) {
-            (Some(mut ids), None) => {
-                ids.sort_unstable();
-                ids.dedup();
-                Ok(Self::Ids(ids))
-            }
-            (None, Some(filter)) => Ok(Self::Predicate(filter)),
-            _ => Err(Error::invalid_argument("exactly one of ids and where is required")),
-        }
-    }
-
     /// Returns a request's `ids` and `where`.
-    pub fn into_fields(self) -> (Option<Vec<i64>>, Option<String>) {
+    pub fn into_fields(self) -> (Option<RowIds>, Option<String>) {
         match self {
-            Self::Ids(ids) => (Some(ids), None),
+            Self::Ids(ids) => (Some(ids.into()), None),
+            Self::RowIds(ids) => (Some(ids), None),
             Self::Predicate(filter) => (None, Some(filter)),
         }
     }

@@ -12,8 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
-use super::id_syntax::{IdSyntax, MIN_INEXACT_ID};
-use super::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
+use super::{MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
 use crate::json::escape_reserved_key;
 use crate::schema::MAX_COLUMN_COUNT;
 use crate::{Error, Result, parse_exact_json};
@@ -117,28 +116,6 @@ pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(
     deserializer.deserialize_option(ListVisitor::new("columns", MAX_COLUMN_COUNT))
 }
 
-pub(super) fn deserialize_read_ids<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Vec<i64>>, D::Error> {
-    deserializer.deserialize_option(ListVisitor::new("ids", MAX_K)).map(unwrap_ids)
-}
-
-pub(super) fn deserialize_write_ids<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Vec<i64>>, D::Error> {
-    Deserialize::deserialize(deserializer).map(unwrap_ids)
-}
-
-pub(super) fn deserialize_ids<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Vec<i64>, D::Error> {
-    Ok(Vec::<RowId>::deserialize(deserializer)?.into_iter().map(|id| id.0).collect())
-}
-
-pub(super) fn serialize_ids<S: Serializer>(ids: &[i64], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(ids.iter().copied().map(RowId))
-}
-
 pub(super) fn deserialize_vectors<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Vec<Vec<f32>>>, D::Error> {
@@ -172,39 +149,6 @@ impl<'de> Deserialize<'de> for Component {
         }
         f32::deserialize(deserializer).map(Self)
     }
-}
-
-/// In JSON a row ID is a number or a string, because JavaScript rounds large integers.
-struct RowId(i64);
-
-impl Serialize for RowId {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() && self.0.unsigned_abs() >= MIN_INEXACT_ID {
-            return serializer.collect_str(&self.0);
-        }
-        serializer.serialize_i64(self.0)
-    }
-}
-
-impl<'de> Deserialize<'de> for RowId {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !deserializer.is_human_readable() {
-            return i64::deserialize(deserializer).map(Self);
-        }
-        let json = Box::<RawValue>::deserialize(deserializer)?;
-        let text = json.get();
-        let id = (text.trim_matches('"').parse())
-            .map_err(|_| de::Error::custom(format!("row ID {text:.64} is not an int64")))?;
-        if !text.starts_with('"') {
-            let outcome = IdSyntax::get_active().check_number(id);
-            outcome.map_err(|error| de::Error::custom(error.message))?;
-        }
-        Ok(Self(id))
-    }
-}
-
-fn unwrap_ids(ids: Option<Vec<RowId>>) -> Option<Vec<i64>> {
-    Some(ids?.into_iter().map(|id| id.0).collect())
 }
 
 /// Reads an optional list of at most `max_length` elements, which `subject` names.

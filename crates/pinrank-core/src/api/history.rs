@@ -3,8 +3,9 @@
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{deserialize_columns, deserialize_ids, serialize_ids};
-use crate::{TableId, TokenId};
+use super::encoding::deserialize_columns;
+use super::id_lists::{add_id_type, deserialize_result_ids, serialize_result_ids};
+use crate::{RowIds, TableId, TokenId};
 
 /// The most `ids` of one `list_history`.
 pub const MAX_HISTORY_IDS: usize = 10_000;
@@ -43,6 +44,7 @@ impl ChangeType {
 
 /// One committed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct WriteInfo {
     /// The version that it created.
     pub version: u64,
@@ -57,9 +59,11 @@ pub struct WriteInfo {
     /// The reason of a takedown or an erasure. Other writes have an empty one.
     pub reason: String,
     /// The IDs that it changed, ascending.
-    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
-    pub ids: Vec<i64>,
+    #[serde(serialize_with = "serialize_result_ids", deserialize_with = "deserialize_result_ids")]
+    pub ids: RowIds,
 }
+
+add_id_type!(WriteInfo: ids);
 
 /// The result of `list_history`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,15 +81,18 @@ pub struct HistoryPage {
 
 /// IDs that one write changed in the same way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ChangeGroup {
     /// The version that the write created.
     pub version: u64,
     /// Never [`ChangeType::LiftTakedown`], which changes no row.
     pub change_type: ChangeType,
     /// Ascending.
-    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
-    pub ids: Vec<i64>,
+    #[serde(serialize_with = "serialize_result_ids", deserialize_with = "deserialize_result_ids")]
+    pub ids: RowIds,
 }
+
+add_id_type!(ChangeGroup: ids);
 
 /// The result of `list_changes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,22 +2,27 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{deserialize_ids, serialize_ids};
+use super::id_lists::{add_id_type, deserialize_result_ids, serialize_result_ids};
+use crate::RowIds;
 
 /// The lost rows of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LostRows {
     /// The segment's file.
     pub segment: String,
     /// The number of lost rows.
     pub row_count: u64,
     /// Their IDs, ascending. Empty if the segment itself is lost, because only it had them.
-    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
-    pub ids: Vec<i64>,
-    /// The least and the greatest ID that a lost row can have.
-    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
-    pub id_range: Vec<i64>,
+    #[serde(serialize_with = "serialize_result_ids", deserialize_with = "deserialize_result_ids")]
+    pub ids: RowIds,
+    /// The least and the greatest ID that a lost row can have. Empty if the segment is lost and its IDs
+    /// are not integers.
+    #[serde(serialize_with = "serialize_result_ids", deserialize_with = "deserialize_result_ids")]
+    pub id_range: RowIds,
 }
+
+add_id_type!(LostRows: ids, id_range);
 
 /// One page of the result of `list_lost_rows`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{
-    deserialize_columns, deserialize_read_ids, deserialize_vectors, serialize_vectors,
-};
-use crate::{CommitId, Error, LeaseId, Result, TableId};
+use super::encoding::{deserialize_columns, deserialize_vectors, serialize_vectors};
+use super::id_lists::deserialize_read_ids;
+use crate::{CommitId, Error, IdType, LeaseId, Result, RowIds, TableId};
 
 /// The size limit of a request.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
@@ -31,7 +30,7 @@ pub struct ReadRequest {
     pub vectors: Option<Vec<Vec<f32>>>,
     /// Searches with the vectors of these rows in the snapshot.
     #[serde(deserialize_with = "deserialize_read_ids")]
-    pub vector_ids: Option<Vec<i64>>,
+    pub vector_ids: Option<RowIds>,
     /// The vector column to search, instead of the table's default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector_column: Option<String>,
@@ -42,7 +41,7 @@ pub struct ReadRequest {
     pub min_score: Option<f64>,
     /// Returns these rows in this order, omitting those that do not exist.
     #[serde(deserialize_with = "deserialize_read_ids")]
-    pub ids: Option<Vec<i64>>,
+    pub ids: Option<RowIds>,
     /// Returns every matching row, in an order that is fixed for each version.
     pub scan: bool,
     /// A SQL predicate, applied before ranking.
@@ -97,12 +96,25 @@ impl ReadRequest {
     }
 
     fn count_included_queries(&self) -> Option<usize> {
-        self.vectors.as_ref().map(Vec::len).or(self.vector_ids.as_ref().map(Vec::len))
+        self.vectors.as_ref().map(Vec::len).or(self.vector_ids.as_ref().map(RowIds::len))
     }
 
     /// Returns the size of the query vectors.
     pub fn count_vector_bytes(&self) -> usize {
         self.vectors.iter().flatten().map(|vector| size_of_val(&vector[..])).sum()
+    }
+
+    /// Returns the size of `ids` and `vector_ids`.
+    pub fn count_id_bytes(&self) -> usize {
+        self.ids.iter().chain(&self.vector_ids).map(RowIds::count_bytes).sum()
+    }
+
+    /// Converts `ids` and `vector_ids` to the table's `id_type`.
+    pub fn convert_ids(&mut self, id_type: IdType) -> Result<()> {
+        for ids in self.ids.iter_mut().chain(&mut self.vector_ids) {
+            *ids = ids.convert_to(id_type)?;
+        }
+        Ok(())
     }
 
     /// Returns the rows that `offset` and `limit` select, which may extend past the result.
@@ -115,7 +127,7 @@ impl ReadRequest {
     pub fn max_row_count(&self) -> usize {
         let ranked_row_count =
             self.query_count().zip(self.k).map(|(count, k)| count.saturating_mul(k));
-        ranked_row_count.or(self.ids.as_ref().map(Vec::len)).unwrap_or(usize::MAX)
+        ranked_row_count.or(self.ids.as_ref().map(RowIds::len)).unwrap_or(usize::MAX)
     }
 
     /// Returns a request for `rows` of a result with `rows_per_query` rows for each query. It
@@ -157,9 +169,10 @@ impl ReadRequest {
     fn estimate_repeated_bytes(&self) -> usize {
         let vector_count = if self.can_omit_queries() { 0 } else { usize::MAX };
         let vector_lengths = self.vectors.iter().flatten().take(vector_count).map(Vec::len);
-        let id_counts = self.ids.iter().chain(&self.vector_ids).map(Vec::len);
+
         let strings = self.columns.iter().flatten().chain(&self.filter);
-        JSON_NUMBER_BYTES * vector_lengths.chain(id_counts).sum::<usize>()
+        JSON_NUMBER_BYTES
+            * (vector_lengths.sum::<usize>() + self.count_id_bytes() / size_of::<i64>())
             + strings.map(String::len).sum::<usize>()
     }
 
@@ -173,7 +186,7 @@ impl ReadRequest {
         let kinds =
             [self.vectors.is_some(), self.vector_ids.is_some(), self.ids.is_some(), self.scan];
         let selectors = [self.version.is_some(), self.lease.is_some(), self.tag.is_some()];
-        let id_count = self.ids.as_ref().map_or(0, Vec::len);
+        let id_count = self.ids.as_ref().map_or(0, RowIds::len);
         if self.table.is_empty() {
             return Some("table is required".into());
         }
@@ -276,7 +289,7 @@ mod tests {
     #[test]
     fn ids_are_read_from_numbers_and_strings() {
         let request = parse_request(r#""ids": [9007199254740993, "9223372036854775807"]"#);
-        assert_eq!(request.unwrap().ids, Some(vec![9007199254740993, i64::MAX]));
+        assert_eq!(request.unwrap().ids, Some(vec![9007199254740993, i64::MAX].into()));
     }
 
     #[test]
@@ -290,7 +303,7 @@ mod tests {
     #[test]
     fn partitions_of_a_large_request_are_limited() {
         let validate = |partitions| {
-            let (table, ids) = ("photos".into(), Some(vec![0; MAX_K]));
+            let (table, ids) = ("photos".into(), Some(vec![0; MAX_K].into()));
             ReadRequest { table, ids, partitions, ..Default::default() }.validate()
         };
         assert_eq!(validate(Some(4)), Ok(()));

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Role, TableDisplay};
-use crate::{CommitId, LeaseId, Metric, TableId, TokenId};
+use crate::{CommitId, IdType, LeaseId, Metric, TableId, TokenId};
 
 /// The result of an action that returns nothing: `{}`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +89,10 @@ pub struct ColumnDefinition {
     pub data_type: String,
 }
 
+fn is_integer(id_type: &IdType) -> bool {
+    *id_type == IdType::Integer
+}
+
 /// One version of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDescription {
@@ -108,6 +112,9 @@ pub struct TableDescription {
     pub segment_count: usize,
     /// The ID column.
     pub id_column: String,
+    /// The type of the IDs. It is omitted for integers.
+    #[serde(default, skip_serializing_if = "is_integer")]
+    pub id_type: IdType,
     /// The vector column.
     pub vector_column: String,
     /// The vector length.

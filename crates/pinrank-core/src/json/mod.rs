@@ -6,6 +6,6 @@ mod output;
 mod tag;
 
 pub use self::input::convert_value;
-pub use self::output::{JsonRowWriter, format_values};
+pub use self::output::{JsonRowWriter, format_id_column, format_values};
 pub(crate) use self::tag::escape_reserved_key;
 pub use self::tag::{parse_exact_json, parse_json_value};

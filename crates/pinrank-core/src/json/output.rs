@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, AsArray, MapArray, RecordBatch};
+use arrow::array::{Array, AsArray, MapArray, RecordBatch, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, Decimal256Type, DecimalType, Field, FieldRef, Float32Type, Float64Type, Int64Type,
@@ -22,9 +22,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 
 use super::tag::Tag;
+use crate::api::CURSOR_COLUMN;
 use crate::scalar::{KeyDomain, format_instant, format_time_of_day, get_decimal_scale};
 use crate::schema::is_binary;
-use crate::{Error, Result};
+use crate::{Error, IdType, Result, RowIdRef};
 
 /// The largest integer that no other integer shares a `float64` with.
 const MAX_SAFE_INTEGER: u128 = (1 << f64::MANTISSA_DIGITS) - 1;
@@ -42,15 +43,9 @@ impl<F: JsonFormat> Default for JsonRowWriter<F> {
 }
 
 impl<F: JsonFormat> JsonRowWriter<F> {
-    /// Appends `batch`. Its first `Int64` column is the ID, which is always written as a string.
+    /// Appends `batch`, a result or a part of a change feed. Its ID is always written as a string.
     pub fn write_batch(&mut self, batch: &RecordBatch) -> Result<()> {
-        let mut columns = batch.columns().to_vec();
-        if let Some(ids) = columns.iter_mut().find(|column| column.data_type() == &DataType::Int64)
-        {
-            *ids = cast(ids, &DataType::Utf8)?;
-        }
-        let names = batch.schema_ref().fields().iter().map(|field| field.name());
-        Ok(self.0.write(&RecordBatch::try_from_iter(names.zip(columns))?)?)
+        Ok(self.0.write(&format_id_column(batch)?)?)
     }
 
     /// Ends the output and returns it.
@@ -58,6 +53,28 @@ impl<F: JsonFormat> JsonRowWriter<F> {
         self.0.finish()?;
         String::from_utf8(self.0.into_inner()).map_err(Error::internal)
     }
+}
+
+/// Returns `batch`, a result or a part of a change feed, with the text of its IDs in place of them.
+pub fn format_id_column(batch: &RecordBatch) -> Result<RecordBatch> {
+    let (fields, mut columns) = (batch.schema_ref().fields(), batch.columns().to_vec());
+    // The ID precedes all other columns of the table, but follows two strings of a feed.
+    let is_feed = fields.first().is_some_and(|field| field.data_type() == &DataType::UInt64);
+    let is_id = |field: &FieldRef| {
+        IdType::from_data_type(field.data_type()).is_some()
+            && !(is_feed && ["_change_type", CURSOR_COLUMN].contains(&field.name().as_str()))
+    };
+    if let Some(ids) = fields.iter().position(is_id).map(|index| &mut columns[index]) {
+        *ids = match ids.as_fixed_size_binary_opt() {
+            Some(uuids) => {
+                let format_uuid =
+                    |bytes: &[u8]| Some(RowIdRef::Uuid(bytes.as_array()?).format_text());
+                Arc::new(StringArray::from_iter(uuids.iter().map(|uuid| format_uuid(uuid?))))
+            }
+            None => cast(ids, &DataType::Utf8)?,
+        };
+    }
+    Ok(RecordBatch::try_from_iter(fields.iter().map(|field| field.name()).zip(columns))?)
 }
 
 /// Returns the JSON form of each value of `array`, without the quotes if it is a string.

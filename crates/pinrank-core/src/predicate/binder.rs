@@ -199,6 +199,7 @@ fn convert_to_bytes(
         Literal::Text(text) if !is_binary(data_type) => return Ok(text.clone().into_bytes()),
         // Other text could mean its own bytes, hexadecimal or base64.
         Literal::Text(text) => parse_uuid(text)
+            .map(Vec::from)
             .filter(|_| data_type == &DataType::FixedSizeBinary(16))
             .ok_or_else(|| {
                 Error::invalid_argument(format!(

@@ -148,9 +148,9 @@ pub(crate) fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
 }
 
 /// Returns the 16 bytes of a UUID in its hyphenated form.
-pub(crate) fn parse_uuid(text: &str) -> Option<Vec<u8>> {
+pub(crate) fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     let has_uuid_groups = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
-    has_uuid_groups.then(|| hex::decode(text.replace('-', "")).ok())?
+    has_uuid_groups.then(|| hex::FromHex::from_hex(text.replace('-', "")).ok())?
 }
 
 /// Locates `literal` among the keys of `data_type`. Text is parsed as a value of that type.

@@ -15,6 +15,7 @@ mod vector;
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,7 @@ use self::types::{
 };
 pub(crate) use self::types::{get_list_item, is_binary};
 pub use self::vector::{VectorColumn, create_vector_array};
-use crate::{BlobHandle, Error, Metric, Result};
+use crate::{BlobHandle, Error, IdType, Metric, Result, RowIds};
 
 /// The largest number of components in a vector.
 pub const MAX_DIMENSION: usize = 4096;
@@ -149,6 +150,9 @@ impl TableSchema {
         let default_vector_column = *(vector_columns.iter())
             .find(|column| column.index == default_vector_column)
             .ok_or_else(|| Error::data_corrupted("the default vector column has another role"))?;
+        if IdType::from_data_type(fields[id_column].data_type()).is_none() {
+            return Err(Error::data_corrupted(format!("column {id_column} is not an ID column")));
+        }
         let handle_type = DataType::FixedSizeBinary(BlobHandle::ENCODED_LENGTH as i32);
         let stored_fields = Vec::from_iter(fields.iter().enumerate().map(|(index, field)| {
             if !blob_columns.contains(&index) {
@@ -167,7 +171,7 @@ impl TableSchema {
         })
     }
 
-    /// Returns the user-facing schema: an `Int64` ID, a `FixedSizeList<Float32>` vector and
+    /// Returns the user-facing schema: an ID of an [`IdType`], a `FixedSizeList<Float32>` vector and
     /// `LargeBinary` blobs. It has no dictionary or view type.
     pub fn arrow_schema(&self) -> &SchemaRef {
         &self.arrow_schema
@@ -181,6 +185,17 @@ impl TableSchema {
     /// Returns the index of the ID column.
     pub fn id_column(&self) -> usize {
         self.id_column
+    }
+
+    /// Returns the type of the IDs.
+    pub fn id_type(&self) -> IdType {
+        let data_type = self.arrow_schema.field(self.id_column).data_type();
+        IdType::from_data_type(data_type).expect("the constructor has checked the ID column")
+    }
+
+    /// Returns the IDs of `rows`, which have the ID column and any others.
+    pub fn get_ids(&self, rows: &RecordBatch) -> RowIds {
+        RowIds::from_array(&rows[self.arrow_schema.field(self.id_column).name()])
     }
 
     /// Returns the index of the default vector column, which every live row has.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::extension::{check_extension_type, check_period_ordinals, get_pandas_type};
 use super::types::{create_type_error, get_decoded_type, is_binary};
 use super::validate_names;
-use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
+use crate::{Error, MAX_BLOB_BYTES, Result, RowIds, TableSchema};
 
 /// The field metadata of a result's column that holds records instead of the referenced objects.
 /// A writer sets it to `false` for blobs that may equal records.
@@ -115,22 +115,16 @@ impl TableSchema {
                 .map_err(|error| self.locate_error(error, index, first_row_index))
         });
         let rows = RecordBatch::try_new(schema, columns.collect::<Result<_>>()?)?;
-        let ids = &rows[self.arrow_schema.field(self.id_column).name()];
-        self.sort_unique_ids(ids.as_primitive::<Int64Type>().values(), first_row_index)?;
+        self.check_unique_ids(&self.get_ids(&rows), first_row_index)?;
         Ok(rows)
     }
 
-    /// Sorts the `ids` of consecutive rows from `first_row_index`, and refuses a repeated one.
-    pub fn sort_unique_ids(&self, ids: &[i64], first_row_index: usize) -> Result<Vec<i64>> {
-        let mut sorted_ids = ids.to_vec();
-        sorted_ids.sort_unstable();
-        let Some(&[id, _]) = sorted_ids.windows(2).find(|pair| pair[0] == pair[1]) else {
-            return Ok(sorted_ids);
-        };
-        let rows = Vec::from_iter((0..ids.len()).filter(|&row| ids[row] == id).take(2));
-        let reason =
-            format!("ID {id} is repeated (a duplicate of row {})", first_row_index + rows[0]);
-        Err(self.locate_error(ValueError::at_row(rows[1], reason), self.id_column, first_row_index))
+    /// Refuses a repeated one among the `ids` of consecutive rows from `first_row_index`.
+    pub fn check_unique_ids(&self, ids: &RowIds, first_row_index: usize) -> Result<()> {
+        let Some([first, second]) = ids.find_repetition() else { return Ok(()) };
+        let (id, first) = (ids.get_id(first), first_row_index + first);
+        let reason = format!("ID {id} is repeated (a duplicate of row {first})");
+        Err(self.locate_error(ValueError::at_row(second, reason), self.id_column, first_row_index))
     }
 
     /// Maps the index in the table of each column of `source` to its index in `source`.

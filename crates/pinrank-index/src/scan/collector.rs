@@ -220,7 +220,7 @@ impl Collector {
             true => rescore_part(candidates),
             false => candidates.par_chunks(RESCORE_PART_ROWS).flat_map_iter(rescore_part).collect(),
         };
-        select_best_hits(&hits, self.k)
+        select_best_hits(&self.query, &hits, self.k)
     }
 
     /// Leaves in `hits` the best `k` of two sorted lists that reach the threshold.
@@ -230,7 +230,7 @@ impl Collector {
         } else if !new_hits.is_empty() {
             hits.append(&mut new_hits);
             // The stable sort merges sorted runs in linear time.
-            hits.sort_by(Hit::compare_rank);
+            hits.sort_by(|left, right| self.query.compare_hits(left, right));
             hits.truncate(self.k);
         }
         if let Some(kth) = hits.get(self.k - 1) {

@@ -84,13 +84,15 @@ fn score_candidates<'a>(
     get_vector: impl Fn(usize) -> &'a [f32],
     threshold: f64,
 ) -> Vec<Hit> {
-    let get_index = |candidate: &Candidate| &query.targets[candidate.target_index as usize].index;
+    let get_integer_ids = |candidate: &Candidate| {
+        query.targets[candidate.target_index as usize].index.ids.as_integers().unwrap_or_default()
+    };
     // Touching the rows of a group together overlaps their page table walks.
     let start_loading = |group_index: usize| {
         array::from_fn(|lane| {
             let index = (group_index * SCORE_LANES + lane).min(candidates.len() - 1);
             let (candidate, vector) = (&candidates[index], get_vector(index));
-            prefetch_element(&get_index(candidate).ids, candidate.position as usize);
+            prefetch_element(get_integer_ids(candidate), candidate.position as usize);
             prefetch_element(vector, 0);
             vector
         })
@@ -110,7 +112,7 @@ fn score_candidates<'a>(
             // Pushing and truncating avoids an unpredictable branch.
             hits.push(Hit {
                 score,
-                id: get_index(candidate).ids[position as usize],
+                id: get_integer_ids(candidate).get(position as usize).copied().unwrap_or(0),
                 target_index,
                 position,
             });
@@ -121,7 +123,7 @@ fn score_candidates<'a>(
 }
 
 /// Returns the best `k` of `hits` in rank order.
-pub fn select_best_hits(hits: &[Hit], k: usize) -> Vec<Hit> {
+pub fn select_best_hits(query: &ScanQuery, hits: &[Hit], k: usize) -> Vec<Hit> {
     // Integers sort several times faster than hits. A key's high bits ascend as the score descends,
     // and its low bits are the hit's index.
     let index_mask = hits.len().next_power_of_two() as u64 - 1;
@@ -140,7 +142,7 @@ pub fn select_best_hits(hits: &[Hit], k: usize) -> Vec<Hit> {
     for near_ties in
         best.chunk_by_mut(|left, right| left.score.to_bits() ^ right.score.to_bits() <= index_mask)
     {
-        near_ties.sort_unstable_by(Hit::compare_rank);
+        near_ties.sort_unstable_by(|left, right| query.compare_hits(left, right));
     }
     best.truncate(k);
     best

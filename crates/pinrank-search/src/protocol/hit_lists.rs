@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use pinrank_core::compare_ranks;
+use pinrank_core::{RowIdRef, RowIds, RowIdsBuilder};
 use pinrank_index::Hit;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,9 @@ pub struct HitLists {
     /// The index of each list's first hit, and the number of all hits.
     offsets: Vec<usize>,
     pub(crate) bytes: Bytes,
+    /// The ID of each hit, unless they are integers, which [`Hit::id`] has.
+    #[serde(default, skip_serializing_if = "RowIds::is_empty")]
+    ids: RowIds,
 }
 
 impl HitLists {
@@ -26,19 +30,28 @@ impl HitLists {
         Self::encode_with(lists, |target_index| segment_indexes[target_index as usize])
     }
 
+    /// Adds the ID of each hit, or none if they are integers.
+    pub fn with_ids(self, ids: RowIds) -> Self {
+        Self { ids, ..self }
+    }
+
     /// Returns the best `quota` hits of each query in one or more `parts` of disjoint segments.
     pub fn merge_lists(parts: &[Self], quota: usize) -> Self {
+        let mut ids = RowIdsBuilder::default();
         let merge_list = |list_index| {
             (parts.iter())
-                .map(|part| part.get_range(list_index).map(|hit_index| part.get_hit(hit_index)))
+                .map(|part| part.get_range(list_index).map(move |hit_index| (part, hit_index)))
                 .kmerge_by(|left, right| {
-                    compare_ranks((left.score, left.id), (right.score, right.id)).is_lt()
+                    compare_ranks(left.0.get_rank_key(left.1), right.0.get_rank_key(right.1))
+                        .is_lt()
                 })
                 .take(quota)
+                .inspect(|&(part, hit_index)| ids.extend(part.ids.get(hit_index)))
+                .map(|(part, hit_index)| part.get_hit(hit_index))
                 .collect_vec()
         };
         let lists = (0..parts[0].offsets.len() - 1).map(merge_list).collect_vec();
-        Self::encode_with(&lists, |segment_index| segment_index)
+        Self::encode_with(&lists, |segment_index| segment_index).with_ids(ids.finish())
     }
 
     fn encode_with(lists: &[Vec<Hit>], get_segment_index: impl Fn(u32) -> u32) -> Self {
@@ -54,7 +67,11 @@ impl HitLists {
             hits.extend(list.iter().map(encode_hit));
             offsets.push(hits.len());
         }
-        Self { offsets, bytes: hits.into_flattened().into_flattened().into() }
+        Self {
+            offsets,
+            bytes: hits.into_flattened().into_flattened().into(),
+            ids: RowIds::default(),
+        }
     }
 
     pub fn count_hits(&self) -> usize {
@@ -73,6 +90,13 @@ impl HitLists {
             Some(hit_index - self.offsets[list_index]).filter(|&rank| rank < prefix_length)?;
         let lengths = (0..list_index).map(|index| self.get_range(index).len().min(prefix_length));
         Some(lengths.sum::<usize>() + rank)
+    }
+
+    /// Returns the score and the ID of a hit.
+    #[inline]
+    pub fn get_rank_key(&self, hit_index: usize) -> (f64, RowIdRef<'_>) {
+        let hit = self.get_hit(hit_index);
+        (hit.score, self.ids.get(hit_index).unwrap_or(RowIdRef::Integer(hit.id)))
     }
 
     #[inline]

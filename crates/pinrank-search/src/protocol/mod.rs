@@ -16,16 +16,16 @@ use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use bytes::Bytes;
-use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableId, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Result, RowIds, SnapshotId, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
+use pinrank_table::RowCondition;
 use pinrank_table::{SegmentRef, ShardId};
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::hit_lists::HitLists;
+pub use self::hit_lists::HitLists;
 use self::row_gather::{gather_rows, parse_header};
 
 /// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
@@ -275,7 +275,7 @@ impl EncodedRows {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FindRows {
-    pub selector: RowSelector,
+    pub selector: RowCondition,
 }
 
 impl Operation for FindRows {
@@ -287,12 +287,13 @@ impl Operation for FindRows {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FindIds {
-    pub ids: Arc<[i64]>,
+    pub ids: RowIds,
 }
 
 impl Operation for FindIds {
     const METHOD: &'static str = "search.find_ids";
-    /// The ID, the segment index and the position of each row.
+    /// For each row: its ID if that is an integer and else the ID's index in `ids`, the segment index
+    /// and the position.
     type Output = Vec<(i64, u32, u32)>;
 }
 

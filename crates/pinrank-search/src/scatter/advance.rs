@@ -6,7 +6,7 @@
 use arrow::array::RecordBatch;
 use arrow::compute::interleave_record_batch;
 use itertools::Itertools;
-use pinrank_core::{Result, compare_ranks};
+use pinrank_core::{Result, RowIdRef, compare_ranks};
 use pinrank_table::{RowAddress, Snapshot};
 
 use super::changes::{Candidate, Changes};
@@ -51,9 +51,17 @@ impl ProvisionalRanking {
             if self.request.snapshot.id != changes.target.id {
                 candidates
                     .retain(|hit| changes.is_live(hit.address) && !changes.is_scored(hit.address));
-                candidates.extend(changes.matches.get(query_index).into_iter().flatten().filter(
-                    |row| cutoff.is_none_or(|cutoff| compare_ranks(row.rank_key, cutoff).is_le()),
-                ));
+                candidates.extend(
+                    changes
+                        .matches
+                        .get(query_index)
+                        .into_iter()
+                        .flatten()
+                        .map(Candidate::borrow_id)
+                        .filter(|row| {
+                            cutoff.is_none_or(|cutoff| compare_ranks(row.rank_key, cutoff).is_le())
+                        }),
+                );
                 candidates.sort_by(|left, right| compare_ranks(left.rank_key, right.rank_key));
             }
             if cutoff.is_some() && candidates.len() < self.k {
@@ -72,16 +80,16 @@ impl ProvisionalRanking {
         }))
     }
 
-    fn get_hit(&self, index: usize) -> Candidate {
+    fn get_hit(&self, index: usize) -> Candidate<RowIdRef<'_>> {
         let Ranking { scores, ids, addresses, .. } = &self.ranking;
-        let rank_key = (scores[index], ids[index]);
+        let rank_key = (scores[index], ids.get_id(index));
         Candidate { rank_key, address: addresses[index], hit_index: Some(index) }
     }
 
     /// Returns the columns of `rows`, if the ranking has all of their values in `target`.
     fn select_attached_rows(
         &self,
-        rows: &[Candidate],
+        rows: &[Candidate<RowIdRef>],
         target: &Snapshot,
     ) -> Result<Option<RecordBatch>> {
         let RankRequest { snapshot: source, columns, .. } = &self.request;
@@ -89,7 +97,7 @@ impl ProvisionalRanking {
             let (old, new) = (source.find_segment(segment)?, target.find_segment(segment)?);
             Some(new.patches.list_differing_rows(&old.patches, columns).contains(position))
         };
-        let find_row = |row: &Candidate| {
+        let find_row = |row: &Candidate<_>| {
             let is_current = source.id == target.id || is_patched(row.address) == Some(false);
             row.hit_index.filter(|_| is_current).map(|index| (0, index))
         };

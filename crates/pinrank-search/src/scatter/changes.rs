@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{Float32Type, Int64Type};
+use arrow::datatypes::Float32Type;
 use itertools::Itertools;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{FileId, Predicate, Result, compute_score};
+use pinrank_core::{FileId, Predicate, Result, RowId, RowIdRef, RowIds, compute_score};
 use pinrank_table::{RowAddress, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -33,12 +33,19 @@ pub struct Changes {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Candidate {
+pub(super) struct Candidate<I = RowId> {
     /// The score and the ID.
-    pub rank_key: (f64, i64),
+    pub rank_key: (f64, I),
     pub address: RowAddress,
     /// The index in the provisional ranking, if the row comes from there.
     pub hit_index: Option<usize>,
+}
+
+impl Candidate {
+    pub fn borrow_id(&self) -> Candidate<RowIdRef<'_>> {
+        let Self { rank_key: (score, ref id), address, hit_index } = *self;
+        Candidate { rank_key: (score, id.as_ref()), address, hit_index }
+    }
 }
 
 impl Changes {
@@ -138,9 +145,12 @@ impl SearchCluster {
             }
         }
         let ranking = self.rank_segments(&request, segment_indexes).await?;
-        let mut rows = itertools::izip!(&ranking.scores, &ranking.ids, &ranking.addresses).map(
-            |(&score, &id, &address)| Candidate { rank_key: (score, id), address, hit_index: None },
-        );
+        let mut rows = itertools::izip!(&ranking.scores, ranking.ids.iter(), &ranking.addresses)
+            .map(|(&score, id, &address)| Candidate {
+                rank_key: (score, id.to_id()),
+                address,
+                hit_index: None,
+            });
         let take_query_rows = |&count: &u64| rows.by_ref().take(count as usize).collect();
         Ok(Changes { matches: ranking.row_counts.iter().map(take_query_rows).collect(), ..changes })
     }
@@ -166,12 +176,12 @@ fn score_rows(
     addresses: &[RowAddress],
     indexes: &[usize],
 ) -> Vec<Vec<Candidate>> {
-    let (ids, vectors) = (rows.column(0).as_primitive::<Int64Type>(), rows.column(1));
+    let (ids, vectors) = (RowIds::from_array(rows.column(0)), rows.column(1));
     let score_row = |query: &[f32], index: usize| {
         let vector = vectors.as_fixed_size_list().value(index);
         let components = vector.as_primitive::<Float32Type>().values();
         let score = compute_score(vector_column.metric, query, components);
-        let rank_key = (score, ids.value(index));
+        let rank_key = (score, ids.get_id(index).to_id());
         let row = Candidate { rank_key, address: addresses[index], hit_index: None };
         min_score.is_none_or(|min_score| score >= min_score).then_some(row)
     };

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use pinrank_core::{Error, Result, compare_ranks};
+use pinrank_core::{Error, Result, RowIdRef, RowIds, RowIdsBuilder, compare_ranks};
 use pinrank_index::Hit;
 use pinrank_table::RowAddress;
 
 use super::{RankRequest, Ranking};
-use crate::protocol::{EncodedRows, RankOutput};
+use crate::protocol::{EncodedRows, HitLists, RankOutput};
 
 /// One node's reply in either round of a ranking.
 pub(super) struct NodeHits {
@@ -32,32 +32,41 @@ pub(super) struct Shortfall {
 }
 
 /// The unmerged hits of one list. The list whose head ranks first is the greatest.
-struct ListRemainder {
+struct ListRemainder<'a> {
     head: Hit,
+    lists: &'a HitLists,
     reply_index: usize,
     /// Starts at `head`.
     hit_indexes: Range<usize>,
 }
 
-impl Ord for ListRemainder {
-    fn cmp(&self, other: &Self) -> Ordering {
-        compare_ranks((other.head.score, other.head.id), (self.head.score, self.head.id))
+impl ListRemainder<'_> {
+    #[inline]
+    fn get_head_id(&self) -> RowIdRef<'_> {
+        self.lists.get_rank_key(self.hit_indexes.start).1
     }
 }
 
-impl PartialOrd for ListRemainder {
+impl Ord for ListRemainder<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_ranks((other.head.score, other.head.id), (self.head.score, self.head.id))
+            .then_with(|| other.get_head_id().cmp(&self.get_head_id()))
+    }
+}
+
+impl PartialOrd for ListRemainder<'_> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for ListRemainder {
+impl PartialEq for ListRemainder<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl Eq for ListRemainder {}
+impl Eq for ListRemainder<'_> {}
 
 /// The best `k` distinct rows of each query among some replies.
 pub(super) struct MergedHits {
@@ -66,7 +75,7 @@ pub(super) struct MergedHits {
     /// The rows of each query.
     row_ranges: Vec<Range<usize>>,
     scores: Vec<f64>,
-    ids: Vec<i64>,
+    ids: RowIds,
     /// The reply index and hit index of each row, if the ranking needs addresses.
     origins: Option<Vec<(usize, usize)>>,
 }
@@ -77,44 +86,41 @@ impl MergedHits {
         let count_hits = |reply: &NodeHits| reply.output.hit_lists.count_hits();
         let capacity = (query_count * k).min(replies.iter().map(count_hits).sum());
         let mut merged = Self {
-            replies,
+            replies: Vec::new(),
             k,
             row_ranges: Vec::with_capacity(query_count),
             scores: Vec::with_capacity(capacity),
-            ids: Vec::with_capacity(capacity),
+            ids: RowIds::default(),
             origins: request.needs_addresses().then(|| Vec::with_capacity(capacity)),
         };
-        (0..query_count).for_each(|query_index| merged.append_query(query_index));
-        merged
+        let mut ids = RowIdsBuilder::with_capacity(request.snapshot.schema.id_type(), capacity);
+        (0..query_count).for_each(|index| merged.append_query(&replies, index, &mut ids));
+        Self { replies, ids: ids.finish(), ..merged }
     }
 
-    fn append_query(&mut self, query_index: usize) {
-        let open_list = |(reply_index, reply): (usize, &NodeHits)| {
-            let lists = &reply.output.hit_lists;
+    fn append_query(&mut self, replies: &[NodeHits], query_index: usize, ids: &mut RowIdsBuilder) {
+        let open_list = |reply_index: usize| {
+            let (reply, lists) = (&replies[reply_index], &replies[reply_index].output.hit_lists);
             let hit_indexes =
                 lists.get_range(reply.query_indexes.binary_search(&query_index).ok()?);
-            Some(ListRemainder {
-                head: lists.get_hit(hit_indexes.clone().next()?),
-                reply_index,
-                hit_indexes,
-            })
+            let head = lists.get_hit(hit_indexes.clone().next()?);
+            Some(ListRemainder { head, lists, reply_index, hit_indexes })
         };
-        let mut lists: BinaryHeap<_> =
-            self.replies.iter().enumerate().filter_map(open_list).collect();
-        let (start, mut last_id) = (self.ids.len(), None);
+        let mut lists: BinaryHeap<_> = (0..replies.len()).filter_map(open_list).collect();
+        let (start, mut last_address) = (self.scores.len(), None);
         if let [list] = lists.as_slice() {
-            self.copy_list(list);
+            self.copy_list(list, ids);
             lists.clear();
         }
-        while self.ids.len() - start < self.k
+        while self.scores.len() - start < self.k
             && let Some(mut list) = lists.peek_mut()
         {
-            let (reply, hit) = (&self.replies[list.reply_index], list.head);
+            let Hit { score, target_index, position, .. } = list.head;
             // Hedges and the second round repeat hits. A repeat has the same score and ID, so it
             // is adjacent.
-            if last_id.replace(hit.id) != Some(hit.id) {
-                self.scores.push(hit.score);
-                self.ids.push(hit.id);
+            if last_address.replace((target_index, position)) != Some((target_index, position)) {
+                self.scores.push(score);
+                ids.push(list.get_head_id());
                 if let Some(origins) = &mut self.origins {
                     origins.push((list.reply_index, list.hit_indexes.start));
                 }
@@ -122,29 +128,28 @@ impl MergedHits {
             if list.hit_indexes.len() == 1 {
                 PeekMut::pop(list);
             } else {
-                let ListRemainder { head, hit_indexes, .. } = &mut *list;
+                let ListRemainder { head, lists, hit_indexes, .. } = &mut *list;
                 hit_indexes.start += 1;
-                *head = reply.output.hit_lists.get_hit(hit_indexes.start);
+                *head = lists.get_hit(hit_indexes.start);
             }
         }
-        self.row_ranges.push(start..self.ids.len());
+        self.row_ranges.push(start..self.scores.len());
     }
 
     /// Appends the rows of a query that has only one list.
-    fn copy_list(&mut self, ListRemainder { reply_index, hit_indexes, .. }: &ListRemainder) {
-        let (lists, indexes) =
-            (&self.replies[*reply_index].output.hit_lists, hit_indexes.clone().take(self.k));
+    fn copy_list(&mut self, list: &ListRemainder, ids: &mut RowIdsBuilder) {
+        let (lists, indexes) = (list.lists, list.hit_indexes.clone().take(self.k));
         self.scores.extend(indexes.clone().map(|index| lists.get_hit(index).score));
-        self.ids.extend(indexes.clone().map(|index| lists.get_hit(index).id));
+        ids.extend(indexes.clone().map(|index| lists.get_rank_key(index).1));
         if let Some(origins) = &mut self.origins {
-            origins.extend(indexes.map(|index| (*reply_index, index)));
+            origins.extend(indexes.map(|index| (list.reply_index, index)));
         }
     }
 
     /// Returns the score and ID of a query's `k`-th row, if it has that many.
-    pub fn find_kth_row(&self, query_index: usize) -> Option<(f64, i64)> {
+    pub fn find_kth_row(&self, query_index: usize) -> Option<(f64, RowIdRef<'_>)> {
         let index = self.row_ranges[query_index].clone().nth(self.k - 1)?;
-        Some((self.scores[index], self.ids[index]))
+        Some((self.scores[index], self.ids.get_id(index)))
     }
 
     /// Checks the first round. Every row that a node omitted ranks after the last row that it
@@ -156,9 +161,8 @@ impl MergedHits {
                 else {
                     return false;
                 };
-                let last = output.hit_lists.get_hit(last_index);
-                self.find_kth_row(query_index)
-                    .is_none_or(|kth| compare_ranks((last.score, last.id), kth).is_lt())
+                let last = output.hit_lists.get_rank_key(last_index);
+                self.find_kth_row(query_index).is_none_or(|kth| compare_ranks(last, kth).is_lt())
             };
             let query_indexes = (0..self.row_ranges.len()).filter(is_short).collect_vec();
             (!query_indexes.is_empty()).then(|| Shortfall {
@@ -193,6 +197,6 @@ impl MergedHits {
         let addresses =
             self.origins.as_deref().unwrap_or_default().iter().map(get_address).collect();
         let (scores, ids) = (std::mem::take(&mut self.scores), std::mem::take(&mut self.ids));
-        Ok(Ranking { row_counts, scores: scores.into(), ids: ids.into(), addresses, rows: None })
+        Ok(Ranking { row_counts, scores: scores.into(), ids, addresses, rows: None })
     }
 }

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::blocking::{run_blocking, run_bulk_computation};
-use pinrank_core::{Error, Predicate, Result, VectorColumn};
+use pinrank_core::{Error, Predicate, Result, RowIds, VectorColumn};
 use pinrank_table::{RowAddress, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 
@@ -74,7 +74,7 @@ pub struct Ranking {
     /// The score of each row for its query.
     pub scores: ScalarBuffer<f64>,
     /// The ID of each row.
-    pub ids: ScalarBuffer<i64>,
+    pub ids: RowIds,
     /// Where the snapshot stores each row. It is empty for a batch without columns.
     pub addresses: Vec<RowAddress>,
     /// The requested columns of a small result. Otherwise the caller takes them.
@@ -97,7 +97,7 @@ impl Ranking {
         Self {
             row_counts: concat_field(rankings, |ranking| &ranking.row_counts),
             scores: concat_field(rankings, |ranking| &ranking.scores).into(),
-            ids: concat_field(rankings, |ranking| &ranking.ids).into(),
+            ids: RowIds::concat(rankings.iter().map(|ranking| &ranking.ids)),
             addresses: concat_field(rankings, |ranking| &ranking.addresses),
             rows: None,
         }

@@ -1,8 +1,7 @@
 //! Finds the number of rows that a query returns without a ranking. See journal/first-row.md.
 
 use pinrank_core::Result;
-use pinrank_core::api::RowSelector;
-use pinrank_table::Snapshot;
+use pinrank_table::{RowCondition, Snapshot};
 use rand::seq::IndexedRandom;
 
 use super::SearchCluster;
@@ -35,7 +34,7 @@ impl SearchCluster {
                 sample.push(entry.segment);
             }
         }
-        let selector = RowSelector::Predicate(filter.to_owned());
+        let selector = RowCondition::Predicate(filter.to_owned());
         let matches =
             self.match_live_rows(snapshot, &sample, &selector, TrafficClass::Lookup).await?;
         let count = matches.iter().map(|positions| positions.len() as usize).sum::<usize>().min(k);

@@ -9,10 +9,9 @@ use async_trait::async_trait;
 use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
-use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
+use pinrank_core::{Error, FileId, Predicate, Result, RowIds, TableSchema};
+use pinrank_table::{RowAddress, RowCondition, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
 use super::SearchCluster;
@@ -40,10 +39,10 @@ impl RowSource for SearchCluster {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         let traffic_class = match selector {
-            RowSelector::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => TrafficClass::Lookup,
+            RowCondition::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => TrafficClass::Lookup,
             _ => TrafficClass::BulkScan,
         };
         self.match_live_rows(snapshot, segments, selector, traffic_class).await
@@ -53,9 +52,9 @@ impl RowSource for SearchCluster {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<Vec<RoaringBitmap>> {
-        let selector = RowSelector::Ids(ids.to_vec());
+        let selector = RowCondition::Ids(ids.clone());
         self.match_rows(snapshot, segments, &selector, TrafficClass::BulkScan).await
     }
 
@@ -71,7 +70,7 @@ impl RowSource for SearchCluster {
         self.match_live_rows(
             snapshot,
             segments,
-            &RowSelector::Predicate(predicate.to_owned()),
+            &RowCondition::Predicate(predicate.to_owned()),
             traffic_class,
         )
         .await
@@ -81,8 +80,8 @@ impl RowSource for SearchCluster {
         &self,
         snapshot: &Snapshot,
         excluded: &[FileId],
-        ids: &[i64],
-    ) -> Result<Vec<(i64, RowAddress)>> {
+        ids: &RowIds,
+    ) -> Result<Vec<(usize, RowAddress)>> {
         let excluded_entries = excluded.iter().filter_map(|&id| snapshot.find_segment(id));
         let excluded_shards =
             excluded_entries.map(|entry| entry.segment.shard).sorted().collect_vec();
@@ -99,11 +98,11 @@ impl RowSource for SearchCluster {
         let shard_map = self.state.shard_maps.get_shards(snapshot);
         let shards = shard_map.shards.iter().map(reduce_shard);
         let shards = &shards.filter(|shard| !shard.segment_indexes.is_empty()).collect_vec();
-        let (is_small, all_ids) = (ids.len() <= MAX_SHARED_ID_COUNT, Arc::<[i64]>::from(ids));
+        let is_small = ids.len() <= MAX_SHARED_ID_COUNT;
         let create_part = |shard_indexes: &[usize]| {
             let segments = list_segment_indexes(shards, shard_indexes)
                 .map(|index| &snapshot.segments[index as usize].segment);
-            let ids = if is_small { all_ids.clone() } else { restrict_ids(ids, segments).into() };
+            let ids = if is_small { ids.clone() } else { restrict_ids(ids, segments) };
             let shard_ids = shard_indexes.iter().map(|&index| shards[index].id).collect();
             (
                 SegmentSelection::Shards { ids: shard_ids, excluded: excluded.clone() },
@@ -114,17 +113,27 @@ impl RowSource for SearchCluster {
         let is_duplicated = self.duplicates_lookups && is_small;
         let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
         let replies = self.state.id_lookups.cover_shards(request, create_part).await?;
+        let ids = ids.clone();
         let sort_rows = move || {
-            Ok(replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup())
+            let rows = replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup();
+            let mut id_index = 0;
+            let find_id_index = |(key, segment_index, position): (i64, u32, u32)| {
+                id_index = match ids.as_integers() {
+                    Some(ids) => {
+                        id_index + ids[id_index..].iter().take_while(|&&id| id < key).count()
+                    }
+                    None => key as usize,
+                };
+                (id_index, segment_index, position)
+            };
+            Ok(rows.map(find_id_index).collect_vec())
         };
         let rows = run_bulk_computation(!is_small, sort_rows).await?;
-        let locate_row = |(id, index, position): (i64, u32, u32)| {
-            (
-                id,
-                RowAddress { segment: snapshot.segments[index as usize].segment.file.id, position },
-            )
+        let locate_row = |(id_index, index, position): (usize, u32, u32)| {
+            let segment = snapshot.segments[index as usize].segment.file.id;
+            (id_index, RowAddress { segment, position })
         };
-        Ok(rows.map(locate_row).collect())
+        Ok(rows.into_iter().map(locate_row).collect())
     }
 
     async fn take_rows(
@@ -204,7 +213,7 @@ impl SearchCluster {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
         traffic_class: TrafficClass,
     ) -> Result<Vec<RoaringBitmap>> {
         let mut matches = self.match_rows(snapshot, segments, selector, traffic_class).await?;
@@ -221,12 +230,12 @@ impl SearchCluster {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
         traffic_class: TrafficClass,
     ) -> Result<Vec<RoaringBitmap>> {
         let mut output_indexes = HashMap::new();
         for (output_index, segment) in segments.iter().enumerate() {
-            if !matches!(selector, RowSelector::Ids(ids) if find_id_range(ids, segment).is_empty())
+            if !matches!(selector, RowCondition::Ids(ids) if segment.find_id_range(ids).is_empty())
             {
                 output_indexes.insert(get_segment_index(snapshot, segment.file.id)?, output_index);
             }
@@ -236,7 +245,7 @@ impl SearchCluster {
             let indexes = list_segment_indexes(shards, shard_indexes).collect_vec();
             let segments = indexes.iter().map(|&index| &snapshot.segments[index as usize].segment);
             let selector = match selector {
-                RowSelector::Ids(ids) => RowSelector::Ids(restrict_ids(ids, segments)),
+                RowCondition::Ids(ids) => RowCondition::Ids(restrict_ids(ids, segments)),
                 predicate => predicate.clone(),
             };
             (SegmentSelection::Segments(indexes), FindRows { selector })
@@ -247,7 +256,7 @@ impl SearchCluster {
         };
         let is_duplicated = self.duplicates_lookups
             && traffic_class == TrafficClass::WritePredicate
-            && matches!(selector, RowSelector::Predicate(text) if is_cheap(text, &snapshot.schema));
+            && matches!(selector, RowCondition::Predicate(text) if is_cheap(text, &snapshot.schema));
         let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
         let mut matches = vec![RoaringBitmap::new(); segments.len()];
         for reply in scatterer.cover_shards(request, create_part).await? {
@@ -377,20 +386,17 @@ pub(super) fn list_segment_indexes(
     shard_indexes.iter().flat_map(|&index| shards[index].segment_indexes.iter().copied())
 }
 
-/// Returns the range of the sorted `ids` that lie within the ID bounds of `segment`.
-fn find_id_range(ids: &[i64], segment: &SegmentRef) -> Range<usize> {
-    ids.partition_point(|&id| id < segment.min_id)..ids.partition_point(|&id| id <= segment.max_id)
-}
-
 /// Omits the IDs that none of `segments` can contain.
-fn restrict_ids<'a>(ids: &[i64], segments: impl Iterator<Item = &'a SegmentRef>) -> Vec<i64> {
-    let ranges = segments.map(|segment| find_id_range(ids, segment));
-    let (mut restricted_ids, mut end) = (Vec::new(), 0);
+fn restrict_ids<'a>(ids: &RowIds, segments: impl Iterator<Item = &'a SegmentRef>) -> RowIds {
+    // Replies name other IDs by their indexes, and segments have no bounds for them.
+    let Some(integers) = ids.as_integers() else { return ids.clone() };
+    let ranges = segments.map(|segment| segment.find_id_range(ids));
+    let (mut restricted_ids, mut end) = (Vec::<i64>::new(), 0);
     for range in ranges.sorted_by_key(|range| range.start) {
-        restricted_ids.extend(&ids[range.start.max(end)..range.end.max(end)]);
+        restricted_ids.extend(&integers[range.start.max(end)..range.end.max(end)]);
         end = range.end.max(end);
     }
-    restricted_ids
+    restricted_ids.into()
 }
 
 #[cfg(test)]

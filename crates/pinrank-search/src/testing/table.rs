@@ -172,6 +172,7 @@ impl TestTable {
         let ranking =
             timeout(TEST_TIMEOUT, self.search.rank(request.clone())).await.unwrap().unwrap();
         let Ranking { row_counts, scores, ids, addresses, rows } = ranking;
+        let ids = ids.as_integers().unwrap();
         let expected = Vec::from_iter(
             request.vectors.iter().map(|vector| self.rank_by_brute_force(&request, vector)),
         );
@@ -183,7 +184,7 @@ impl TestTable {
         );
         let take = self.search.take_rows(&request.snapshot, &addresses, &request.columns);
         let batch = timeout(TEST_TIMEOUT, take).await.unwrap().unwrap();
-        assert_eq!(batch.column(1).as_primitive::<Int64Type>().values(), &ids);
+        assert_eq!(batch.column(1).as_primitive::<Int64Type>().values(), ids);
         let captions = batch.column(0).as_string::<i32>().iter().flatten();
         assert!(captions.eq(ids.iter().map(|id| format!("photo {id}"))));
         assert!(rows.is_none_or(|rows| rows == batch));

@@ -224,6 +224,7 @@ impl Coordinator {
             deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),
             segment_count: snapshot.segments.len(),
             id_column: get_name(&schema.id_column()),
+            id_type: schema.id_type(),
             vector_column: get_name(&schema.vector_column()),
             dimension: schema.dimension(),
             metric: schema.metric(),

@@ -4,17 +4,15 @@ use std::collections::HashMap;
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, AsArray, Int64Array, RecordBatch, StringArray, UInt64Array, new_null_array,
-};
-use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch, StringArray, UInt64Array, new_null_array};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pinrank_core::api::{
     CURSOR_COLUMN, ChangeGroup, ChangePage, ChangeType, ListChanges, ReadChanges, ReadRequest,
 };
 use pinrank_core::decoded_size::count_null_row_bits;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, IdType, Result, RowIds};
 use pinrank_rpc::Caller;
 use pinrank_table::{SnapshotSelector, TableSelector};
 
@@ -56,7 +54,7 @@ impl Coordinator {
         let columns = request.columns.clone().unwrap_or_default();
         let (table, table_id) = (request.table.clone(), request.table_id);
         let version = request.to_version.filter(|_| !columns.is_empty());
-        let (ids, columns) = (Some(Vec::new()), Some(columns));
+        let (ids, columns) = (Some(RowIds::default()), Some(columns));
         let read = ReadRequest { table, table_id, version, ids, columns, ..ReadRequest::default() };
         let schema = create_schema(&self.describe_result(caller, read).await?.schema(), &page)?;
         let (coordinator, caller, request) = (self.clone(), caller.clone(), Arc::new(request));
@@ -169,59 +167,54 @@ impl ChangeFeed {
     /// Streams `values` with a row of nulls for each ID of `unread` that they skip, and removes those
     /// IDs. So the order of the rows does not depend on the bars, and a client can resume by count.
     fn insert_null_rows(&self, values: &RecordBatch, unread: &mut ChangeGroup) -> BatchStream {
-        let (ids, mut parts) = (values.column(0).as_primitive::<Int64Type>().values(), Vec::new());
-        let (mut row_index, mut id_index) = (0, 0);
-        while let Some(&first_id) = ids.get(row_index) {
-            let next_ids = &unread.ids[id_index..];
+        let (ids, mut parts) = (RowIds::from_array(values.column(0)), Vec::new());
+        let mut row_index = 0;
+        while let Some(first_id) = ids.get(row_index) {
+            let skipped_count = unread.ids.count_below(first_id);
             let (skipped, next_ids) =
-                next_ids.split_at(next_ids.partition_point(|&id| id < first_id));
-            parts.push(self.stream_null_rows(&[ChangeGroup { ids: skipped.to_vec(), ..*unread }]));
-            let row_count = ids[row_index..]
-                .iter()
-                .zip(next_ids)
+                (unread.ids.slice(..skipped_count), unread.ids.slice(skipped_count..));
+            parts.push(self.stream_null_rows(&[ChangeGroup { ids: skipped, ..*unread }]));
+            let row_count = (ids.slice(row_index..).iter().zip(next_ids.iter()))
                 .take_while(|(left, right)| left == right)
                 .count();
             assert!(row_count > 0, "a lookup returns rows in the order of its IDs");
-            let changes = Vec::from_iter(
-                next_ids[..row_count].iter().map(|&id| (unread.version, unread.change_type, id)),
-            );
-            parts.push(
-                stream::iter([
-                    self.create_batch(&changes, Some(&values.slice(row_index, row_count)))
-                ])
-                .boxed(),
-            );
-            (row_index, id_index) = (row_index + row_count, id_index + skipped.len() + row_count);
+            let changes = vec![(unread.version, unread.change_type); row_count];
+            let (ids, values) = (next_ids.slice(..row_count), values.slice(row_index, row_count));
+            parts.push(stream::iter([self.create_batch(&changes, &ids, Some(&values))]).boxed());
+            (row_index, unread.ids) = (row_index + row_count, next_ids.slice(row_count..));
         }
-        unread.ids.drain(..id_index);
         stream::iter(parts).flatten().boxed()
     }
 
     fn stream_null_rows(&self, groups: &[ChangeGroup]) -> BatchStream {
-        let changes =
-            Vec::from_iter(groups.iter().flat_map(|group| {
-                group.ids.iter().map(|&id| (group.version, group.change_type, id))
-            }));
+        let list_changes =
+            |group: &ChangeGroup| repeat_n((group.version, group.change_type), group.ids.len());
+        let changes = Vec::from_iter(groups.iter().flat_map(list_changes));
+        let ids = RowIds::concat(groups.iter().map(|group| &group.ids));
         let row_bytes = count_null_row_bits(self.schema.fields().iter()).div_ceil(8);
         let (row_count, feed) = (MAX_NULL_BATCH_BYTES.div_ceil(row_bytes) as usize, self.clone());
         stream::iter(changes)
             .chunks(row_count)
-            .map(move |changes| feed.create_batch(&changes, None))
+            .zip(stream::iter(Vec::from_iter(ids.chunks(row_count))))
+            .map(move |(changes, ids)| feed.create_batch(&changes, &ids, None))
             .boxed()
     }
 
+    /// `changes` has the version and the type for each of `ids`.
     fn create_batch(
         &self,
-        changes: &[(u64, ChangeType, i64)],
+        changes: &[(u64, ChangeType)],
+        ids: &RowIds,
         values: Option<&RecordBatch>,
     ) -> Result<RecordBatch> {
+        let id_type = IdType::from_data_type(self.schema.field(FEED_COLUMN_COUNT).data_type());
         let mut columns: Vec<ArrayRef> = vec![
             Arc::new(UInt64Array::from_iter_values(changes.iter().map(|change| change.0))),
             Arc::new(StringArray::from_iter_values(
                 changes.iter().map(|change| change.1.get_name()),
             )),
             new_null_array(&DataType::Utf8, changes.len()),
-            Arc::new(Int64Array::from_iter_values(changes.iter().map(|change| change.2))),
+            ids.to_array(id_type.expect("a result starts with the ID column")),
         ];
         for field in &self.schema.fields()[FEED_COLUMN_COUNT + 1..] {
             columns.push(match values.and_then(|values| values.column_by_name(field.name())) {

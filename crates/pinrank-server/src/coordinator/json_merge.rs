@@ -16,7 +16,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::count_json_bits;
 use pinrank_core::memory_pool::{Consumer, PoolReservation};
 use pinrank_core::row_size::check_row_bytes;
-use pinrank_core::{Error, Result, TableSchema, convert_value};
+use pinrank_core::{Error, IdType, Result, RowIds, TableSchema, convert_value};
 use pinrank_table::TableWriter;
 use serde_json::{Map, Value};
 
@@ -113,11 +113,22 @@ impl JsonRows {
     }
 
     fn convert_cell(&self, value: &Value, field: &Field) -> Result<ArrayRef> {
+        let id_type = self.schema.id_type();
+        let is_id =
+            field.name() == self.schema.arrow_schema().field(self.schema.id_column()).name();
+        // Other 16-byte values are base64, but an ID has one syntax in every request.
+        if is_id
+            && id_type == IdType::Uuid
+            && let Some(text) = value.as_str()
+        {
+            return Ok(RowIds::from([text]).convert_to(id_type)?.to_array(id_type));
+        }
         let cell = convert_value(value, field.data_type())?;
-        let id_field = self.schema.arrow_schema().field(self.schema.id_column());
-        if field.name() == id_field.name() && !value.is_string() {
-            let mut ids = cell.as_primitive::<Int64Type>().iter().flatten();
-            ids.try_for_each(|id| self.id_syntax.check_number(id))?;
+        if is_id
+            && !value.is_string()
+            && let Some(ids) = cell.as_primitive_opt::<Int64Type>()
+        {
+            ids.iter().flatten().try_for_each(|id| self.id_syntax.check_number(id))?;
         }
         Ok(cell)
     }

@@ -1,9 +1,11 @@
 //! Lists the takedowns of an existing or a dropped table.
 
 use itertools::Itertools;
-use pinrank_core::api::{ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList};
+use pinrank_core::api::{
+    ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList, count_listed_ids,
+};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, IdType, Result, RowId, TableId};
 use pinrank_table::{
     BlocklistReader, BlocklistRecord, DroppedBlocklist, SnapshotSelector, TableSelector,
 };
@@ -28,11 +30,12 @@ impl Coordinator {
         if let Some(table_id) = action.dropped_table_id {
             table.check_id(table_id)?;
             let read =
-                |dropped: DroppedBlocklist| select_page(table_id, dropped.blocklist, &action);
+                |dropped: DroppedBlocklist| select_page(table_id, None, dropped.blocklist, &action);
             return tables.read_dropped_blocklist(table.name, table_id, read).await;
         }
         let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-        select_page(pin.snapshot().id.table_id, pin.open_blocklist().await?, &action).await
+        let (table_id, id_type) = (pin.snapshot().id.table_id, pin.snapshot().schema.id_type());
+        select_page(table_id, Some(id_type), pin.open_blocklist().await?, &action).await
     }
 }
 
@@ -40,7 +43,7 @@ impl Coordinator {
 fn parse_page_token(token: &str) -> Result<(TableId, BlocklistRecord)> {
     let parse_fields = || {
         let (table_id, version, id, reason) = token.splitn(4, '/').collect_tuple()?;
-        let (version, id, reason) = (version.parse().ok()?, id.parse().ok()?, reason.into());
+        let (version, id, reason) = (version.parse().ok()?, RowId::parse_token(id)?, reason.into());
         Some((table_id.parse().ok()?, BlocklistRecord { id, version, reason }))
     };
     parse_fields().ok_or_else(|| {
@@ -50,6 +53,7 @@ fn parse_page_token(token: &str) -> Result<(TableId, BlocklistRecord)> {
 
 async fn select_page(
     table_id: TableId,
+    id_type: Option<IdType>,
     blocklist: BlocklistReader,
     action: &ListTakedowns,
 ) -> Result<TakedownList> {
@@ -65,7 +69,16 @@ async fn select_page(
             blocklist.read_page(&mut range, MAX_LISTED_IDS + 1).await?,
         ),
         Some(ids) => {
-            let ids = run_blocking(move || Ok(ids.into_iter().sorted().dedup().collect())).await?;
+            // A dropped table has no schema, but any of its bars has the type.
+            let id_type = match id_type {
+                Some(id_type) => id_type,
+                None => {
+                    let records =
+                        blocklist.read_page(&mut BlocklistRecord::select_all(), 1).await?;
+                    records.first().map_or(ids.get_type(), |record| record.id.as_ref().get_type())
+                }
+            };
+            let ids = run_blocking(move || Ok(ids.convert_to(id_type)?.sort_unique())).await?;
             let records = blocklist.find_records(ids).await?;
             run_blocking(move || {
                 let id_count = records.len() as u64;
@@ -80,15 +93,18 @@ async fn select_page(
         id_count = records.len() as u64;
     }
     run_blocking(move || {
-        let next_page_token = (records.get(MAX_LISTED_IDS))
-            .map(|record| format!("{table_id}/{}/{}/{}", record.version, record.id, record.reason));
-        records.truncate(MAX_LISTED_IDS);
+        let listed_count = count_listed_ids(records.iter().map(|record| record.id.as_ref()));
+        let next_page_token =
+            records.get(listed_count).map(|BlocklistRecord { id, version, reason }| {
+                format!("{table_id}/{version}/{}/{reason}", id.as_ref().format_token())
+            });
+        records.truncate(listed_count);
         let groups = records
             .chunk_by(|left, right| (left.version, &left.reason) == (right.version, &right.reason));
         let takedowns = groups.map(|group| TakedownInfo {
             version: group[0].version,
             reason: group[0].reason.to_string(),
-            ids: group.iter().map(|record| record.id).collect(),
+            ids: group.iter().map(|record| &record.id).collect(),
         });
         Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token })
     })

@@ -114,12 +114,12 @@ pub(super) async fn get_signed_blob(
 pub(super) async fn get_latest_blob(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    Path((table, id, column)): Path<(String, i64, String)>,
+    Path((table, id, column)): Path<(String, String, String)>,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
     let request = ReadRequest {
         table,
-        ids: Some(vec![id]),
+        ids: Some([id.as_str()].into()),
         columns: Some(vec![column.clone()]),
         ..Default::default()
     };

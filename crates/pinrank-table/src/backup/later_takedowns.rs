@@ -1,13 +1,12 @@
 //! The takedowns that followed a backup, and the commit that applies them to its restore.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
 use pinrank_core::api::{BackupInfo, ChangeType, Lineage};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{FileId, Result};
+use pinrank_core::{FileId, Result, RowIds};
 use pinrank_rpc::Request;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -40,7 +39,7 @@ pub(super) struct LaterTakedowns {
 pub(super) struct FindRows {
     segments: Vec<SegmentRef>,
     /// Ascending and unique.
-    ids: Arc<[i64]>,
+    ids: RowIds,
 }
 
 impl Request for FindRows {
@@ -140,8 +139,8 @@ impl TableWriter {
             time = if table_id == series.table_id { start_time } else { time };
             records.extend(later);
         }
-        records.sort_by_key(|record| (record.id, record.version));
-        records.dedup_by_key(|record| record.id);
+        records.sort_by_key(|record| (record.id.clone(), record.version));
+        records.dedup_by(|left, right| left.id == right.id);
         Ok(LaterTakedowns { records, time, has_erasure, lineage })
     }
 
@@ -152,7 +151,7 @@ impl TableWriter {
         takedowns: &LaterTakedowns,
     ) -> Result<(LogEntry, Vec<WriteRecord>)> {
         let (mut entry, version) = (LogEntry::new(OPERATION), head.id.version + 1);
-        let ids = Arc::<[i64]>::from_iter(takedowns.records.iter().map(|record| record.id));
+        let ids = RowIds::from_iter(takedowns.records.iter().map(|record| &record.id));
         let segments = if ids.is_empty() { Vec::new() } else { head.list_segments() };
         let tasks = self.split_tasks(segments, |segment| segment.file.length).into_iter();
         let tasks = tasks.map(|segments| FindRows { segments, ids: ids.clone() });
@@ -161,12 +160,13 @@ impl TableWriter {
 
         let (mut ids_by_reason, mut writes) = (BTreeMap::<&str, Vec<_>>::new(), Vec::new());
         for record in &takedowns.records {
-            ids_by_reason.entry(&record.reason).or_default().push(record.id);
+            ids_by_reason.entry(&record.reason).or_default().push(&record.id);
         }
         for (sequence, (reason, ids)) in (0..).zip(ids_by_reason) {
             let (operation, reason, mut rows) =
                 (OPERATION.to_owned(), reason.to_owned(), ChangedRows::default());
-            rows.add_ids(ChangeType::TakeDown, ids.iter().copied());
+            let ids = RowIds::from_iter(ids);
+            rows.add_ids(ChangeType::TakeDown, ids.clone());
             let change = BlocklistChange {
                 ids,
                 entry: Some(BlocklistEntry { version, reason: reason.clone() }),

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use pinrank_catalog::{decode_record, encode_record};
-use pinrank_core::{BlobHandle, Error, FileRef, Result, compute_checksum};
+use pinrank_core::{BlobHandle, Error, FileRef, Result, RowIdRef, RowIds, compute_checksum};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use twox_hash::XxHash3_64;
 use xorf::{BinaryFuse16, BinaryFuse16Ref, DmaSerializable, Filter, FilterRef};
 
 use super::{BlocklistRecord, RecordOrder};
@@ -92,7 +91,8 @@ fn deserialize_words<'de, D: Deserializer<'de>>(input: D) -> Result<Box<[u16]>, 
 
 impl IdFilter {
     fn new(records: &[BlocklistRecord]) -> Result<Self> {
-        let mut hashes = Vec::from_iter(records.iter().map(|record| hash_id(record.id)));
+        let mut hashes =
+            Vec::from_iter(records.iter().map(|record| record.id.as_ref().compute_hash()));
         hashes.sort_unstable();
         hashes.dedup();
         let filter = BinaryFuse16::try_from(&hashes).map_err(Error::internal)?;
@@ -106,25 +106,21 @@ impl IdFilter {
     }
 }
 
-fn hash_id(id: i64) -> u64 {
-    XxHash3_64::oneshot(&id.to_le_bytes())
-}
-
 impl FileIndex {
     pub fn memory_bytes(&self) -> usize {
         let count_bytes =
-            |block: &BlockEntry| 2 * size_of_val(block) + block.first_key.reason.len();
+            |block: &BlockEntry| 2 * size_of_val(block) + block.first_key.count_heap_bytes();
         self.blocks.iter().map(count_bytes).sum::<usize>()
             + self.filter.as_ref().map_or(0, |filter| size_of_val(&*filter.fingerprints))
     }
 
     /// Returns the indexes of the blocks that may have one of `sorted_ids`, ascending.
-    pub fn select_id_blocks(&self, sorted_ids: &[i64]) -> Vec<usize> {
+    pub fn select_id_blocks(&self, sorted_ids: &RowIds) -> Vec<usize> {
         let filter = self.filter.as_ref().map(IdFilter::get_view);
         let may_contain =
-            |id: &&i64| filter.as_ref().is_none_or(|ids| ids.contains(&hash_id(**id)));
-        let find_block = |&id: &i64| {
-            self.blocks.partition_point(|block| block.first_key.id <= id).checked_sub(1)
+            |id: &RowIdRef| filter.as_ref().is_none_or(|ids| ids.contains(&id.compute_hash()));
+        let find_block = |id| {
+            self.blocks.partition_point(|block| block.first_key.id.as_ref() <= id).checked_sub(1)
         };
         let mut indexes =
             Vec::from_iter(sorted_ids.iter().filter(may_contain).filter_map(find_block));
@@ -139,10 +135,10 @@ impl FileIndex {
     }
 }
 
-/// The columns of a block. The format describes itself, so `ids` could have another type.
+/// The columns of a block.
 #[derive(Default, Serialize, Deserialize)]
 struct Block {
-    ids: Vec<i64>,
+    ids: RowIds,
     versions: Vec<u64>,
     /// For each ID, an index into `reasons`.
     reason_indexes: Vec<u32>,
@@ -152,12 +148,13 @@ struct Block {
 impl Block {
     fn new(records: &[BlocklistRecord]) -> Self {
         let (mut block, mut indexes) = (Self::default(), HashMap::default());
-        for BlocklistRecord { id, version, reason } in records {
+        block.ids = records.iter().map(|record| &record.id).collect();
+        for BlocklistRecord { version, reason, .. } in records {
             let index = *indexes.entry(&**reason).or_insert_with(|| {
                 block.reasons.push(reason.clone());
                 block.reasons.len() as u32 - 1
             });
-            block.ids.push(*id);
+
             block.versions.push(*version);
             block.reason_indexes.push(index);
         }
@@ -177,7 +174,13 @@ pub(super) fn decode_block(bytes: &[u8]) -> Result<Vec<BlocklistRecord>> {
         version,
         reason: reasons[index as usize].clone(),
     };
-    Ok(ids.into_iter().zip(versions).zip(reason_indexes).map(create_record).collect())
+    Ok(ids
+        .iter()
+        .map(RowIdRef::to_id)
+        .zip(versions)
+        .zip(reason_indexes)
+        .map(create_record)
+        .collect())
 }
 
 impl BlocklistFile {

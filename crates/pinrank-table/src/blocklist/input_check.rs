@@ -1,11 +1,9 @@
 //! Finds the barred IDs in the rows of an upload, which must not store their values.
 
-use std::sync::Arc;
-
-use pinrank_core::{Result, TableId};
+use pinrank_core::{Result, RowIds, TableId};
 
 use super::{Blocklist, BlocklistReader};
-use crate::segment::run_cpu_task;
+use crate::segment::sort_ids;
 use crate::{TableSelector, Tables};
 
 /// It holds no pin, because a slow client would keep garbage from being collected.
@@ -29,17 +27,11 @@ impl InputCheck {
     }
 
     /// Returns those of `ids` that are barred in the first version or a later one, ascending.
-    pub async fn find_barred_ids(&mut self, ids: &[i64]) -> Result<Vec<i64>> {
+    pub async fn find_barred_ids(&mut self, ids: &RowIds) -> Result<RowIds> {
         if self.reader.is_empty() {
-            return Ok(Vec::new());
+            return Ok(RowIds::default());
         }
-        let mut ids = ids.to_vec();
-        let ids: Arc<[i64]> = run_cpu_task(size_of_val(&*ids) as u64, move || {
-            ids.sort_unstable();
-            ids.dedup();
-            Ok(ids.into())
-        })
-        .await?;
+        let ids = sort_ids(ids.clone()).await?;
         let records = match self.reader.find_records(ids.clone()).await {
             Ok(records) => records,
             // A file may have been replaced and collected.
@@ -50,6 +42,6 @@ impl InputCheck {
                 self.reader.find_records(ids).await?
             }
         };
-        Ok(records.iter().map(|record| record.id).collect())
+        Ok(records.iter().map(|record| &record.id).collect())
     }
 }

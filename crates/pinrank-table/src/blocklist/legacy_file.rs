@@ -4,11 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, RowIds, positional_ids};
 use serde::{Deserialize, Serialize};
 
 use super::BlocklistRecord;
-use crate::commit::intersect_ids;
 
 /// A magic number, then format version 1 as a little-endian `u32`. Postcard follows.
 const HEADER: &[u8] = b"PRBR\x01\0\0\0";
@@ -18,7 +17,8 @@ pub(super) struct LegacyFile {
     /// The distinct versions and reasons.
     entries: Vec<(u64, Arc<str>)>,
     /// Ascending and unique.
-    ids: Vec<i64>,
+    #[serde(with = "positional_ids")]
+    ids: RowIds,
     /// For each ID, an index into `entries`.
     entry_indexes: Vec<u32>,
     /// The indexes of `ids` in the order of their records. The first listing builds it.
@@ -28,14 +28,15 @@ pub(super) struct LegacyFile {
 
 impl LegacyFile {
     pub fn encode(mut records: Vec<BlocklistRecord>) -> Result<Bytes> {
-        records.sort_unstable_by_key(|record| record.id);
+        records.sort_unstable_by(|left, right| left.id.cmp(&right.id));
         let (mut file, mut indexes) = (Self::default(), HashMap::default());
-        for BlocklistRecord { id, version, reason } in records {
+        file.ids = records.iter().map(|record| &record.id).collect();
+        for BlocklistRecord { version, reason, .. } in records {
             let index = *indexes.entry((version, reason)).or_insert_with_key(|entry| {
                 file.entries.push(entry.clone());
                 file.entries.len() as u32 - 1
             });
-            file.ids.push(id);
+
             file.entry_indexes.push(index);
         }
         postcard::to_extend(&file, HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
@@ -46,7 +47,7 @@ impl LegacyFile {
             return Err(Error::data_corrupted("the header is not that of format version 1"));
         };
         let file: Self = postcard::from_bytes(body).map_err(Error::data_corrupted)?;
-        let is_consistent = file.ids.is_sorted()
+        let is_consistent = file.ids.is_ascending()
             && file.ids.len() == file.entry_indexes.len()
             && file.entry_indexes.iter().all(|&index| (index as usize) < file.entries.len());
         if !is_consistent {
@@ -64,8 +65,8 @@ impl LegacyFile {
         self.ids.len()
     }
 
-    pub fn find_records(&self, sorted_ids: &[i64]) -> impl Iterator<Item = BlocklistRecord> {
-        intersect_ids(&self.ids, sorted_ids).map(|(index, _)| self.get_record(index))
+    pub fn find_records(&self, sorted_ids: &RowIds) -> impl Iterator<Item = BlocklistRecord> {
+        self.ids.intersect(sorted_ids).into_iter().map(|(index, _)| self.get_record(index))
     }
 
     pub fn iter_records(&self) -> impl Iterator<Item = BlocklistRecord> {
@@ -88,6 +89,6 @@ impl LegacyFile {
 
     fn get_record(&self, index: usize) -> BlocklistRecord {
         let (version, reason) = self.entries[self.entry_indexes[index] as usize].clone();
-        BlocklistRecord { id: self.ids[index], version, reason }
+        BlocklistRecord { id: self.ids.get_id(index).to_id(), version, reason }
     }
 }

@@ -5,14 +5,13 @@ use std::sync::{Arc, Weak};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{FileRef, Result, RowIds};
 
 use super::file::FileIndex;
 use super::legacy_file::LegacyFile;
 use super::{
     Blocklist, BlocklistChange, BlocklistFile, BlocklistRecord, BlocklistStore, Levels, RecordOrder,
 };
-use crate::commit::intersect_ids;
 use crate::segment::run_cpu_task;
 use crate::{Pin, Tables};
 
@@ -100,10 +99,10 @@ impl BlocklistReader {
     }
 
     /// Returns the bars of `sorted_ids`, which are unique, ascending by ID.
-    pub async fn find_records(&self, sorted_ids: Arc<[i64]>) -> Result<Vec<BlocklistRecord>> {
+    pub async fn find_records(&self, sorted_ids: RowIds) -> Result<Vec<BlocklistRecord>> {
         let (stored, changes) =
             (self.find_stored_records(&sorted_ids).await?, self.changes.clone());
-        let byte_count = size_of_val(&*sorted_ids) as u64;
+        let byte_count = sorted_ids.count_bytes() as u64;
         run_cpu_task(byte_count, move || Ok(apply_changes(&sorted_ids, &stored, &changes))).await
     }
 
@@ -120,12 +119,12 @@ impl BlocklistReader {
     pub(super) async fn get_delta(&self) -> Result<&Arc<Delta>> {
         let compute_delta = async {
             let (changes, stored_count) = (self.changes.clone(), self.count_stored_ids());
-            let byte_count = changes.iter().map(|change| size_of_val(&*change.ids) as u64).sum();
+            let byte_count = changes.iter().map(|change| change.ids.count_bytes() as u64).sum();
             let list_ids = move || {
-                let mut ids = Vec::from_iter(changes.iter().map(|change| &*change.ids)).concat();
-                ids.sort_unstable();
-                ids.dedup();
-                Ok((Arc::from(ids), changes))
+                Ok((
+                    RowIds::concat(changes.iter().map(|change| &change.ids)).sort_unique(),
+                    changes,
+                ))
             };
             let (ids, changes) = run_cpu_task(byte_count, list_ids).await?;
             let stored = self.find_stored_records(&ids).await?;
@@ -141,7 +140,7 @@ impl BlocklistReader {
         self.delta.get_or_try_init(|| Box::pin(compute_delta)).await
     }
 
-    async fn find_stored_records(&self, ids: &Arc<[i64]>) -> Result<Vec<BlocklistRecord>> {
+    async fn find_stored_records(&self, ids: &RowIds) -> Result<Vec<BlocklistRecord>> {
         let mut files = Vec::from_iter(self.levels.iter_levels(RecordOrder::Id).flatten().cloned());
         files.retain(|file| !select_ids(ids, file).is_empty());
         let probe_count: usize = files.iter().map(|file| select_ids(ids, file).len()).sum();
@@ -152,7 +151,7 @@ impl BlocklistReader {
         let selections = run_computation(probe_count > MAX_INLINE_PROBE_COUNT, move || {
             let mut selections = Vec::new();
             for (file, index) in files.into_iter().zip(indexes) {
-                let numbers = index.select_id_blocks(select_ids(&probed_ids, &file));
+                let numbers = index.select_id_blocks(&select_ids(&probed_ids, &file));
                 let chunks = numbers.chunks(CONCURRENT_BLOCK_COUNT);
                 selections
                     .extend(chunks.map(|numbers| (file.file, index.clone(), numbers.to_vec())));
@@ -178,33 +177,28 @@ impl BlocklistReader {
         file: FileRef,
         index: Arc<FileIndex>,
         numbers: Vec<usize>,
-        sorted_ids: &[i64],
+        sorted_ids: &RowIds,
     ) -> Result<Vec<BlocklistRecord>> {
         let entries = numbers.iter().map(|&number| &index.blocks[number]).collect();
         let mut records = Vec::new();
         for block in self.store.read_blocks(&file, entries).await? {
             let (Some(first), Some(last)) = (block.first(), block.last()) else { continue };
-            let sorted_ids = select_id_range(sorted_ids, first.id, last.id);
-            let is_selected =
-                |record: &&BlocklistRecord| sorted_ids.binary_search(&record.id).is_ok();
+            let sorted_ids =
+                sorted_ids.slice(sorted_ids.find_range(first.id.as_ref(), last.id.as_ref()));
+            let is_selected = |record: &&BlocklistRecord| sorted_ids.contains(record.id.as_ref());
             records.extend(block.iter().filter(is_selected).cloned());
         }
         Ok(records)
     }
 }
 
-fn select_ids<'a>(sorted_ids: &'a [i64], file: &BlocklistFile) -> &'a [i64] {
-    select_id_range(sorted_ids, file.first_key.id, file.last_key.id)
-}
-
-fn select_id_range(sorted_ids: &[i64], first_id: i64, last_id: i64) -> &[i64] {
-    let ids = &sorted_ids[sorted_ids.partition_point(|&id| id < first_id)..];
-    &ids[..ids.partition_point(|&id| id <= last_id)]
+fn select_ids(sorted_ids: &RowIds, file: &BlocklistFile) -> RowIds {
+    sorted_ids.slice(sorted_ids.find_range(file.first_key.id.as_ref(), file.last_key.id.as_ref()))
 }
 
 /// Returns the bars of `sorted_ids` after `changes`, given those before them. All are sorted by ID.
 fn apply_changes(
-    sorted_ids: &[i64],
+    sorted_ids: &RowIds,
     stored: &[BlocklistRecord],
     changes: &[Arc<BlocklistChange>],
 ) -> Vec<BlocklistRecord> {
@@ -212,20 +206,24 @@ fn apply_changes(
     let changed_count = changes.iter().map(|change| change.ids.len()).sum();
     let mut effects = Vec::with_capacity(sorted_ids.len().min(changed_count));
     for (change_index, change) in changes.iter().enumerate() {
-        effects.extend(intersect_ids(sorted_ids, &change.ids).map(|pair| (pair.0, change_index)));
+        effects.extend(sorted_ids.intersect(&change.ids).iter().map(|pair| (pair.0, change_index)));
     }
     effects.sort_unstable();
     let (mut reasons, mut stored) = (vec![None; changes.len()], stored.iter().cloned().peekable());
     let mut records = Vec::with_capacity(sorted_ids.len().min(effects.len() + stored.len()));
     for effects in effects.chunk_by(|left, right| left.0 == right.0) {
-        let id = sorted_ids[effects[0].0];
-        records.extend(std::iter::from_fn(|| stored.next_if(|record| record.id < id)));
-        let mut record = stored.next_if(|record| record.id == id);
+        let id = sorted_ids.get_id(effects[0].0);
+        records.extend(std::iter::from_fn(|| stored.next_if(|record| record.id.as_ref() < id)));
+        let mut record = stored.next_if(|record| record.id.as_ref() == id);
         for &(_, index) in effects {
             record = changes[index].entry.as_ref().map(|entry| {
                 record.unwrap_or_else(|| {
                     let reason = reasons[index].get_or_insert_with(|| Arc::from(&*entry.reason));
-                    BlocklistRecord { id, version: entry.version, reason: Arc::clone(reason) }
+                    BlocklistRecord {
+                        id: id.to_id(),
+                        version: entry.version,
+                        reason: Arc::clone(reason),
+                    }
                 })
             });
         }

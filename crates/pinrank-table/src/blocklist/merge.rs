@@ -18,8 +18,8 @@ use super::{BlocklistFile, BlocklistReader, BlocklistRecord, LevelEdit, Levels, 
 
 /// Each level holds this many times the records of the previous one.
 const LEVEL_RATIO: u64 = 8;
-/// Limits a file whose records have long reasons.
-const MAX_FILE_REASON_BYTES: usize = 64 << 20;
+/// Limits a file whose records have long reasons or IDs.
+const MAX_FILE_HEAP_BYTES: usize = 64 << 20;
 /// For each order. A merge takes a core, and about 100 bytes for each record of its file.
 const CONCURRENT_MERGE_COUNT: usize = 2;
 
@@ -204,9 +204,9 @@ fn encode_files(
     limits: LevelLimits,
     records: &[BlocklistRecord],
 ) -> Result<Vec<EncodedFile>> {
-    let reason_bytes: usize = records.iter().map(|record| record.reason.len()).sum();
+    let heap_bytes: usize = records.iter().map(BlocklistRecord::count_heap_bytes).sum();
     let file_count =
-        records.len().div_ceil(limits.file_count).max(reason_bytes.div_ceil(MAX_FILE_REASON_BYTES));
+        records.len().div_ceil(limits.file_count).max(heap_bytes.div_ceil(MAX_FILE_HEAP_BYTES));
     let chunks = order.split_records(records, records.len().div_ceil(file_count.max(1)));
     chunks.map(|records| EncodedFile::new(order, records)).collect()
 }

@@ -20,7 +20,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{FileRef, Result, RowIds, positional_ids};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dropped::DroppedRecord;
@@ -50,7 +50,8 @@ pub struct BlocklistEntry {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlocklistChange {
     /// Ascending and unique.
-    pub ids: Vec<i64>,
+    #[serde(with = "positional_ids")]
+    pub ids: RowIds,
     /// `None` lifts the bars. An ID that is already barred keeps its earlier bar.
     pub entry: Option<BlocklistEntry>,
 }

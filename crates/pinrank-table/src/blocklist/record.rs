@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use pinrank_core::RowId;
 use serde::{Deserialize, Serialize};
 
 /// One bar. Records are ordered as they are listed: by version, newest first, then by reason and ID.
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlocklistRecord {
     /// The barred ID.
-    pub id: i64,
+    pub id: RowId,
     /// The first version that bars it.
     pub version: u64,
     /// The caller's text.
@@ -22,8 +23,13 @@ pub struct BlocklistRecord {
 impl BlocklistRecord {
     /// Returns the range of the records that have one of `versions`. No bar has version 0.
     pub fn select_versions(versions: RangeInclusive<u64>) -> Range<Self> {
-        let create_first = |version| Self { id: i64::MIN, version, reason: Arc::default() };
+        let create_first = |version| Self { id: RowId::MIN, version, reason: Arc::default() };
         create_first(*versions.end())..create_first(versions.start().saturating_sub(1))
+    }
+
+    /// Returns the size of the ID's allocation and of the reason, which records may share.
+    pub(super) fn count_heap_bytes(&self) -> usize {
+        self.id.count_heap_bytes() + self.reason.len()
     }
 
     /// Returns the range of all records.
@@ -35,7 +41,7 @@ impl BlocklistRecord {
 impl Ord for BlocklistRecord {
     fn cmp(&self, other: &Self) -> Ordering {
         (other.version.cmp(&self.version))
-            .then_with(|| (&*self.reason, self.id).cmp(&(&*other.reason, other.id)))
+            .then_with(|| (&*self.reason, &self.id).cmp(&(&*other.reason, &other.id)))
     }
 }
 
@@ -61,7 +67,7 @@ impl RecordOrder {
     /// Returns the fields of `record` that are its key. Keys compare as records do.
     pub fn extract_key(self, record: &BlocklistRecord) -> BlocklistRecord {
         match self {
-            Self::Id => BlocklistRecord { id: record.id, ..BlocklistRecord::default() },
+            Self::Id => BlocklistRecord { id: record.id.clone(), ..BlocklistRecord::default() },
             Self::Version => record.clone(),
         }
     }

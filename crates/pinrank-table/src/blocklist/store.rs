@@ -36,7 +36,8 @@ pub(crate) struct BlocklistStore {
 impl BlocklistStore {
     pub fn new(storage: Storage) -> Self {
         let count_block_bytes = |block: &Block| {
-            size_of_val(&**block) + block.iter().map(|record| record.reason.len()).sum::<usize>()
+            size_of_val(&**block)
+                + block.iter().map(BlocklistRecord::count_heap_bytes).sum::<usize>()
         };
         Self {
             storage,

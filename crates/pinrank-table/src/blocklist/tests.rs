@@ -38,14 +38,17 @@ impl Fixture {
         for &id in &ids {
             match &entry {
                 Some(BlocklistEntry { version, reason }) => {
-                    let record =
-                        BlocklistRecord { id, version: *version, reason: (**reason).into() };
+                    let record = BlocklistRecord {
+                        id: id.into(),
+                        version: *version,
+                        reason: (**reason).into(),
+                    };
                     self.expected.entry(id).or_insert(record);
                 }
                 None => drop(self.expected.remove(&id)),
             }
         }
-        let change = BlocklistChange { ids: Vec::from_iter(ids), entry };
+        let change = BlocklistChange { ids: Vec::from_iter(ids).into(), entry };
         self.apply_edit(&BlocklistEdit::Append(change.into()))
     }
 
@@ -149,7 +152,7 @@ async fn costs_follow_what_is_touched_at_two_sizes() -> Result<()> {
         assert!(matches!(count_reads(&reader), (index_count, 1) if index_count <= level_count));
 
         let reader = fixture.open_cold_reader().await?;
-        let other_ids = BTreeSet::from_iter((0..1000).map(|_| rng.random()));
+        let other_ids = BTreeSet::<i64>::from_iter((0..1000).map(|_| rng.random()));
         assert_eq!(reader.find_records(other_ids.into_iter().collect()).await?, []);
         assert_eq!(count_reads(&reader).1, 0);
         let index_bytes: usize =
@@ -171,7 +174,7 @@ async fn concurrent_readers_of_a_version_share_its_delta() -> Result<()> {
     let (first, second) = (fixture.open_cold_reader().await?, fixture.open_cold_reader().await?);
     assert!(Arc::ptr_eq(first.get_delta().await?, second.get_delta().await?));
 
-    let lifting = BlocklistEdit::Append(BlocklistChange { ids: vec![1], entry: None }.into());
+    let lifting = BlocklistEdit::Append(BlocklistChange { ids: [1].into(), entry: None }.into());
     let next = fixture.blocklist.apply_edits(&[lifting]).unwrap();
     assert_eq!(fixture.tables.open_blocklist(&next).await?.count_ids().await?, 0);
     let delta = Arc::downgrade(first.get_delta().await?);
@@ -191,7 +194,8 @@ fn stored_blocklist_of_an_earlier_release_has_the_same_encoding() {
 /// Another hash in a new version of the filter's library would make stored filters miss their IDs.
 #[tokio::test]
 async fn encoding_of_a_file_is_stable() -> Result<()> {
-    let create_record = |id| BlocklistRecord { id, version: 1, reason: "lawsuit".into() };
+    let create_record =
+        |id: i64| BlocklistRecord { id: id.into(), version: 1, reason: "lawsuit".into() };
     let encoded = EncodedFile::new(RecordOrder::Id, &Vec::from_iter((0..1000).map(create_record)))?;
     let upload = pinrank_storage::Storage::in_memory(Catalog::in_memory()).begin_upload().await?;
     let file = encoded.write(&upload, 0).await?.0.file;

@@ -38,7 +38,8 @@ impl Request for ReserveRows {
 impl ReserveRows {
     /// Returns `None` if `request` needs no reservation.
     pub fn for_request(request: &WriteRequest) -> Option<Self> {
-        let row_count = request.mutation.count_ids()?;
+        // A longer ID counts as several rows.
+        let row_count = request.mutation.count_id_bytes() / size_of::<i64>();
         (row_count > MAX_UNRESERVED_ROW_COUNT)
             .then(|| Self { request_key: request.get_key().0, row_count })
     }

@@ -31,7 +31,6 @@ mod validation;
 mod write_lock;
 mod writer;
 
-pub(crate) use change::id_lookup::intersect_ids;
 pub(crate) use change::part::WriteFiles;
 pub(crate) use execution::MAX_CONFIRMATION_AGE;
 pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;
@@ -39,6 +38,6 @@ pub(crate) use idempotency::request_log::mark_outcome_unknown;
 pub(crate) use maintenance::log_failure;
 pub use preload::{PatchedTable, Preloader, Readiness};
 pub(crate) use request::{COMPACTION_OPERATION, Mutation};
-pub use rewrite::row_source::{LocalRowSource, RowAddress, RowSource};
+pub use rewrite::row_source::{LocalRowSource, RowAddress, RowCondition, RowSource};
 pub(crate) use rewrite::slice_reader::SliceReader;
 pub use writer::{TableWriter, WriterContext};

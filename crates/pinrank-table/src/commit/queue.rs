@@ -32,7 +32,7 @@ use crate::{PreparedAppend, compare_head};
 /// write and the checkpoint.
 const RESERVED_OPERATION_COUNT: usize =
     24 + PreparedRecord::OPERATION_COUNT + Catalog::CHECKPOINT_OPERATION_COUNT;
-/// A group whose acknowledgments list this many IDs is full. One more write can list 100,000.
+/// A group whose acknowledgments list this many integer IDs is full. One more write can list 100,000.
 const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
 /// The part of an inline log entry, and of the history's record, that row positions may take.
 const MAX_POSITION_BYTES: usize = MAX_INLINE_BYTES / 8 * 7;
@@ -123,11 +123,12 @@ impl Group {
         let Transaction { compares, success, .. } = &self.transaction;
         let operation_count = compares.len().max(success.len()) + self.members.len();
         let acknowledgments = self.members.iter().map(|(_, proposal)| &proposal.acknowledgment);
-        let listed_id_count: usize =
-            acknowledgments.map(|listed| listed.absent_ids.len() + listed.barred_ids.len()).sum();
+        let listed_id_bytes: usize = acknowledgments
+            .map(|listed| listed.absent_ids.count_bytes() + listed.barred_ids.count_bytes())
+            .sum();
         let request_id = &submission.change.request.request_id;
         operation_count + RESERVED_OPERATION_COUNT <= MAX_TRANSACTION_OPERATIONS
-            && listed_id_count < MAX_LISTED_ID_COUNT
+            && listed_id_bytes < MAX_LISTED_ID_COUNT * size_of::<i64>()
             && self.members.iter().all(|(member, _)| {
                 member.change.request.request_id != *request_id
                     && !member.needs_own_group()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pinrank_core::api::{ColumnDefinition, ImportChunk};
-use pinrank_core::{Error, FileId, Result, TableId, TableSchema, TokenId};
+use pinrank_core::{Error, FileId, IdType, Result, RowIds, TableId, TableSchema, TokenId};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -55,24 +55,17 @@ impl WriteRequest {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Selection {
     /// Ascending and unique.
-    pub ids: Option<Arc<[i64]>>,
+    pub ids: Option<RowIds>,
     pub filter: Option<String>,
 }
 
 impl Selection {
-    pub fn new(ids: Option<Vec<i64>>, filter: Option<String>) -> Result<Self> {
+    pub fn new(ids: Option<RowIds>, filter: Option<String>) -> Result<Self> {
         if ids.is_none() && filter.is_none() {
             return Err(Error::invalid_argument("at least one of ids and where is required"));
         }
-        Ok(Self { ids: ids.map(sort_ids), filter })
+        Ok(Self { ids, filter })
     }
-}
-
-/// Sorts `ids` and removes repetitions.
-pub(super) fn sort_ids(mut ids: Vec<i64>) -> Arc<[i64]> {
-    ids.sort_unstable();
-    ids.dedup();
-    ids.into()
 }
 
 /// The uploaded input of an upsert or a merge.
@@ -84,7 +77,7 @@ pub(crate) struct Input<T> {
     pub columns: Vec<usize>,
     pub chunks: Vec<T>,
     /// The IDs whose rows were not uploaded because they were barred, ascending.
-    pub barred_ids: Arc<[i64]>,
+    pub barred_ids: RowIds,
     pub ticket: UploadTicket,
 }
 
@@ -105,12 +98,12 @@ pub(crate) enum Mutation {
     },
     /// Deletes the rows with `ids`, and bars those IDs.
     TakeDown {
-        ids: Arc<[i64]>,
+        ids: RowIds,
         reason: String,
         is_erasure: bool,
     },
     LiftTakedown {
-        ids: Arc<[i64]>,
+        ids: RowIds,
     },
     /// Replaces `segments` by copies of their live rows, and moves their blobs out of `packs`.
     Compact {
@@ -181,12 +174,32 @@ impl Mutation {
         match self {
             Self::Upsert(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
             Self::Merge(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
-            Self::Update { selection, .. } | Self::Delete { selection } => {
-                Some(selection.ids.as_ref()?.len())
-            }
-            Self::TakeDown { ids, .. } | Self::LiftTakedown { ids } => Some(ids.len()),
+            _ => self.get_selected_ids().map(RowIds::len),
+        }
+    }
+
+    /// Returns the size of the IDs that [`Self::count_ids`] counts.
+    pub(super) fn count_id_bytes(&self) -> usize {
+        match self {
+            Self::Upsert(input) => input.chunks.iter().map(|chunk| chunk.ids.count_bytes()).sum(),
+            Self::Merge(input) => input.chunks.iter().map(|chunk| chunk.ids.count_bytes()).sum(),
+            _ => self.get_selected_ids().map_or(0, RowIds::count_bytes),
+        }
+    }
+
+    /// Returns the IDs of a write without input.
+    fn get_selected_ids(&self) -> Option<&RowIds> {
+        match self {
+            Self::Update { selection, .. } | Self::Delete { selection } => selection.ids.as_ref(),
+            Self::TakeDown { ids, .. } | Self::LiftTakedown { ids } => Some(ids),
             _ => None,
         }
+    }
+
+    /// Refuses integer IDs for a table with another `id_type`.
+    pub(super) fn check_id_type(&self, id_type: IdType) -> Result<()> {
+        let integers = self.get_selected_ids().filter(|ids| ids.as_integers().is_some());
+        integers.map_or(Ok(()), |ids| ids.convert_to(id_type).map(drop))
     }
 
     pub(super) fn get_class(&self) -> WriteClass {

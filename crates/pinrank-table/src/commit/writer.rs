@@ -8,7 +8,7 @@ use pinrank_catalog::{FormatLevel, Membership};
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, Result, TableId, TokenId};
+use pinrank_core::{Error, Result, RowIds, TableId, TokenId};
 use pinrank_rpc::{ReferenceGrant, RpcClient, Secret};
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
@@ -21,11 +21,12 @@ use super::idempotency::previous_release::PreviousRelease;
 use super::idempotency::request_log::{RequestId, RequestKey};
 use super::placement::PendingSegments;
 use super::queue::CommitQueues;
-use super::request::{Selection, WriteRequest, sort_ids};
+use super::request::{Selection, WriteRequest};
 use super::validation::parse_assignments;
 use super::write_lock::{SharedValues, TableAdmission};
 use super::{Mutation, Preloader, RowSource};
 use crate::fingerprint::Fingerprint;
+use crate::segment::{run_cpu_task, sort_ids};
 use crate::snapshot::PinnedHeader;
 use crate::{SnapshotSelector, TableSelector, Tables};
 
@@ -130,11 +131,13 @@ impl TableWriter {
     pub async fn update(&self, update: Update) -> Result<Acknowledgment> {
         let Update { table, ids, filter, mut values, request_id, base_version, table_id, dry_run } =
             update;
-        let write = WriteRows { table, request_id, base_version, table_id };
+        let mut write = WriteRows { table, request_id, base_version, table_id };
         // A repeat may list the columns in another order.
         values.sort_keys();
-        let (selection, values_json) =
-            (Selection::new(ids, filter)?, Value::Object(values).to_string());
+        let (selection, values_json) = (
+            self.create_selection(&mut write, ids, filter).await?,
+            Value::Object(values).to_string(),
+        );
         if dry_run {
             return self.count_matches(write, selection, Some(&values_json)).await;
         }
@@ -144,8 +147,8 @@ impl TableWriter {
     /// Deletes the selected rows.
     pub async fn delete(&self, delete: Delete) -> Result<Acknowledgment> {
         let Delete { table, ids, filter, request_id, base_version, table_id, dry_run } = delete;
-        let write = WriteRows { table, request_id, base_version, table_id };
-        let selection = Selection::new(ids, filter)?;
+        let mut write = WriteRows { table, request_id, base_version, table_id };
+        let selection = self.create_selection(&mut write, ids, filter).await?;
         if dry_run {
             return self.count_matches(write, selection, None).await;
         }
@@ -163,15 +166,15 @@ impl TableWriter {
         is_erasure: bool,
     ) -> Result<Acknowledgment> {
         let TakeDown { table, ids, reason, request_id, base_version, table_id } = takedown;
-        let write = WriteRows { table, request_id, base_version, table_id };
+        let mut write = WriteRows { table, request_id, base_version, table_id };
         if reason.len() > MAX_REASON_BYTES {
             return Err(Error::invalid_argument(format!(
                 "reason has {} bytes; the limit is {MAX_REASON_BYTES}",
                 reason.len()
             )));
         }
-        self.commit_write(write, Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure })
-            .await
+        let ids = self.resolve_ids(&mut write, ids).await?;
+        self.commit_write(write, Mutation::TakeDown { ids, reason, is_erasure }).await
     }
 
     /// Lets barred IDs have rows again, unless the table's ID is not `table_id`. It restores no row.
@@ -181,8 +184,9 @@ impl TableWriter {
         table_id: Option<TableId>,
     ) -> Result<Acknowledgment> {
         let LiftTakedown { table, ids, request_id } = lifting;
-        let write = WriteRows { table, request_id, base_version: None, table_id };
-        self.commit_write(write, Mutation::LiftTakedown { ids: sort_ids(ids) }).await
+        let mut write = WriteRows { table, request_id, base_version: None, table_id };
+        let ids = self.resolve_ids(&mut write, ids).await?;
+        self.commit_write(write, Mutation::LiftTakedown { ids }).await
     }
 
     /// Commits a version with the rows and the schema of a retained version, without copying files.
@@ -241,6 +245,34 @@ impl TableWriter {
             catalog.wait_for_evidence().await;
         }
         Ok(acknowledgment)
+    }
+
+    async fn create_selection(
+        &self,
+        write: &mut WriteRows,
+        ids: Option<RowIds>,
+        filter: Option<String>,
+    ) -> Result<Selection> {
+        match ids {
+            Some(ids) => Selection::new(Some(self.resolve_ids(write, ids).await?), filter),
+            None => Selection::new(None, filter),
+        }
+    }
+
+    /// Returns `ids` in the type of the table, ascending and unique, and binds `write` to that table.
+    /// Integers need no conversion, so only the node that executes the write checks their type.
+    pub(crate) async fn resolve_ids(
+        &self,
+        write: &mut WriteRows,
+        mut ids: RowIds,
+    ) -> Result<RowIds> {
+        if ids.as_integers().is_none() {
+            let (table_id, id_type) =
+                self.context.tables.read_id_type(select_written_table(write)?).await?;
+            write.table_id = Some(table_id);
+            ids = run_cpu_task(ids.count_bytes() as u64, move || ids.convert_to(id_type)).await?;
+        }
+        sort_ids(ids).await
     }
 
     /// Pins the schema and the bars of the table that `write` names.

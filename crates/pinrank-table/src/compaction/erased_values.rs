@@ -3,15 +3,14 @@
 //! A patch file has the values of all IDs of a merge, and any number of segments share it. The
 //! values in the catalog cannot be deleted, so the remaining ones get a new key.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{FileId, FileRef, Result};
+use pinrank_core::{FileId, FileRef, Result, RowIds};
 
 use super::{MAX_ROUND_COUNT, PurgeStep, create_round_limit_error};
 use crate::commit::WriteFiles;
@@ -60,7 +59,7 @@ impl TableWriter {
     pub(super) async fn erase_patch_values(
         &self,
         table: TableSelector<'_>,
-        ids: &Arc<[i64]>,
+        ids: &RowIds,
     ) -> Result<()> {
         let mut clean_files = HashSet::new();
         for _ in 0..MAX_ROUND_COUNT {
@@ -83,7 +82,7 @@ impl TableWriter {
     async fn find_erased_files(
         &self,
         snapshot: &Snapshot,
-        ids: &[i64],
+        ids: &RowIds,
         clean_files: &mut HashSet<FileRef>,
     ) -> Result<Vec<FileRef>> {
         let mut uses = list_file_uses(snapshot);
@@ -104,7 +103,7 @@ impl TableWriter {
         snapshot: &Snapshot,
         file: FileRef,
         uses: &FileUses<'_>,
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<bool> {
         let (context, confined_files) =
             (&self.context, &self.context.tables.inner.confined_files.0);
@@ -114,7 +113,7 @@ impl TableWriter {
             return Ok(false);
         }
         let values = context.tables.patch_files().read_file(file).await?;
-        let file_ids = get_file_ids(snapshot, &values);
+        let file_ids = &get_file_ids(snapshot, &values);
         if !find_erased_ids(context, snapshot, file_ids, uses, ids).await?.is_empty() {
             return Ok(true);
         }
@@ -130,10 +129,9 @@ impl TableWriter {
 }
 
 /// Returns the ascending IDs of a patch file. One whose row applies to every ID has none.
-fn get_file_ids<'a>(snapshot: &Snapshot, values: &'a RecordBatch) -> &'a [i64] {
+fn get_file_ids(snapshot: &Snapshot, values: &RecordBatch) -> RowIds {
     let name = snapshot.schema.stored_schema().field(snapshot.schema.id_column()).name();
-    let ids = values.column_by_name(name).and_then(|ids| ids.as_primitive_opt::<Int64Type>());
-    ids.map_or(&[], |ids| ids.values())
+    values.column_by_name(name).map(|ids| RowIds::from_array(ids)).unwrap_or_default()
 }
 
 /// Returns those of `ids` that a file has, except the IDs of rows that its patches set. Such a row
@@ -141,13 +139,13 @@ fn get_file_ids<'a>(snapshot: &Snapshot, values: &'a RecordBatch) -> &'a [i64] {
 async fn find_erased_ids(
     context: &WriterContext,
     snapshot: &Snapshot,
-    file_ids: &[i64],
+    file_ids: &RowIds,
     uses: &FileUses<'_>,
-    ids: &[i64],
-) -> Result<BTreeSet<i64>> {
-    let ids = Vec::from_iter(ids.iter().copied().filter(|id| file_ids.binary_search(id).is_ok()));
+    ids: &RowIds,
+) -> Result<RowIds> {
+    let ids = ids.take(ids.intersect(file_ids).into_iter().map(|pair| pair.0));
     if ids.is_empty() {
-        return Ok(BTreeSet::new());
+        return Ok(ids);
     }
     let mut segments = Vec::from_iter(uses.iter().map(|(entry, _)| entry.segment));
     segments.dedup();
@@ -161,8 +159,8 @@ async fn find_erased_ids(
     }
     let rows =
         context.row_source.take_rows(snapshot, &addresses, &[snapshot.schema.id_column()]).await?;
-    let patched_ids = BTreeSet::from_iter(get_file_ids(snapshot, &rows).iter().copied());
-    Ok(&BTreeSet::from_iter(ids) - &patched_ids)
+    let patched_ids = get_file_ids(snapshot, &rows).sort_unique();
+    Ok(ids.iter().filter(|&id| !patched_ids.contains(id)).collect())
 }
 
 /// A copy of a patch file without the erased IDs.
@@ -178,14 +176,14 @@ impl PatchFileReplacement {
         context: &WriterContext,
         files: &WriteFiles,
         snapshot: &Snapshot,
-        ids: &[i64],
+        ids: &RowIds,
         old_files: &[FileRef],
     ) -> Result<Vec<Self>> {
         let (all_uses, mut replacements) = (list_file_uses(snapshot), Vec::new());
         for (&file, uses) in old_files.iter().filter_map(|file| all_uses.get_key_value(file)) {
             let upload = files.get_copy_upload(&context.tables, snapshot).await?;
             let values = context.tables.patch_files().read_file(file).await?;
-            let file_ids = get_file_ids(snapshot, &values);
+            let file_ids = &get_file_ids(snapshot, &values);
             let erased_ids = find_erased_ids(context, snapshot, file_ids, uses, ids).await?;
             let is_kept = file_ids.iter().map(|id| Some(!erased_ids.contains(id)));
             let values = filter_record_batch(&values, &BooleanArray::from_iter(is_kept))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pinrank_catalog::Revision;
-use pinrank_core::{Error, ErrorCode, FileId, Result};
+use pinrank_core::{Error, ErrorCode, FileId, Result, RowIds};
 
 use super::{Policy, PurgeKind, Targets};
 use crate::commit::Mutation;
@@ -23,7 +23,7 @@ impl TableWriter {
     pub(super) async fn purge_incrementally(
         &self,
         table: TableSelector<'_>,
-        ids: Option<&[i64]>,
+        ids: Option<&RowIds>,
         kind: &PurgeKind,
         cause: Error,
     ) -> Result<()> {

@@ -4,9 +4,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use crate::RowCondition;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use pinrank_core::api::RowSelector;
 use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
@@ -172,7 +172,7 @@ async fn read_positions(
         };
         let values = context.tables.patch_files().read_file(file).await?;
         let ids = SegmentValues::get_file_ids(&snapshot.schema, &values)?.unwrap_or_default();
-        let (segments, selector) = ([entry.segment], RowSelector::Ids(ids.to_vec()));
+        let (segments, selector) = ([entry.segment], RowCondition::Ids(ids));
         for found in context.row_source.find_rows(snapshot, &segments, &selector).await? {
             positions |= found & &patch.positions;
         }

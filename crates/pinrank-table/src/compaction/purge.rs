@@ -2,11 +2,10 @@
 //! See journal/targeted-erasure.md.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use futures::FutureExt;
 use pinrank_catalog::FormatLevel;
-use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result, RowIds};
 use tokio::sync::watch;
 
 use super::sparse_packs::{find_purged_packs, list_stored_blobs};
@@ -42,7 +41,7 @@ impl TableWriter {
     pub(crate) async fn erase_rows(
         &self,
         table: TableSelector<'_>,
-        ids: Option<Arc<[i64]>>,
+        ids: Option<RowIds>,
         kind: PurgeKind,
     ) -> Result<()> {
         if let Some(ids) = &ids {
@@ -132,7 +131,7 @@ impl TableWriter {
     async fn run_purge_passes(
         &self,
         table: TableSelector<'_>,
-        ids: Option<&[i64]>,
+        ids: Option<&RowIds>,
         kind: &PurgeKind,
     ) -> Result<()> {
         for _ in 0..PASS_COUNT {
@@ -151,7 +150,7 @@ impl TableWriter {
     pub(super) async fn find_purge_targets(
         &self,
         table: TableSelector<'_>,
-        ids: Option<&[i64]>,
+        ids: Option<&RowIds>,
     ) -> Result<Targets> {
         let tables = &self.context.tables;
         let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
@@ -163,7 +162,7 @@ impl TableWriter {
         self.report_dropped_table(table, targets).await
     }
 
-    async fn find_erased_rows(&self, snapshot: &Snapshot, ids: &[i64]) -> Result<Targets> {
+    async fn find_erased_rows(&self, snapshot: &Snapshot, ids: &RowIds) -> Result<Targets> {
         if !snapshot.dropped_blobs.is_complete() {
             return Err(Error::conflict(format!(
                 "version {} has no complete index of dropped blobs, so it needs a whole purge",
@@ -173,7 +172,7 @@ impl TableWriter {
         let (context, segments) = (&self.context, snapshot.list_segments());
         let mut rows = Vec::new();
         for ids in ids.chunks(MAX_IDS_PER_LOOKUP) {
-            let found = context.row_source.find_stored_rows(snapshot, &segments, ids).await?;
+            let found = context.row_source.find_stored_rows(snapshot, &segments, &ids).await?;
             for (entry, positions) in snapshot.segments.iter().zip(found) {
                 let positions = positions & &*entry.deleted;
                 rows.extend(RowAddress::list_rows(entry.segment.file.id, &positions));

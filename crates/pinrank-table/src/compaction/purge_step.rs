@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pinrank_core::{FileId, FileRef, Result};
+use pinrank_core::{FileId, FileRef, Result, RowIds};
 use serde::{Deserialize, Serialize};
 
 use super::erased_values::{PatchFileReplacement, Reencryption};
@@ -22,7 +22,7 @@ pub(crate) enum PurgeStep {
     /// Merges `files` of one node of the index.
     MergeIndex { files: BTreeSet<FileId> },
     /// Replaces the patch `files` by copies without the sorted `ids`.
-    ErasePatchRows { ids: Arc<[i64]>, files: Vec<FileRef> },
+    ErasePatchRows { ids: RowIds, files: Vec<FileRef> },
     /// Replaces the value key, and encrypts all inline values with the new one.
     ReencryptValues,
 }

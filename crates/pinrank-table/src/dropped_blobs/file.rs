@@ -6,17 +6,16 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use pinrank_catalog::{decode_record, encode_record};
-use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_core::{Error, FileId, FileRef, Result, RowIdRef, RowIds};
 use pinrank_storage::{Storage, Upload};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use super::DroppedBlobIndex;
 use crate::segment::run_cpu_task;
 
 const CONCURRENT_READ_COUNT: usize = 8;
 
-/// States that `pack` holds a blob of an ID whose hash is `key`.
+/// States that `pack` holds a blob of an ID whose hash is `key`. A collision only rewrites one more pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DroppedBlob {
     pub key: u64,
@@ -30,11 +29,6 @@ struct StoredBlobs {
     keys: Bytes,
     /// 16 bytes each.
     packs: Bytes,
-}
-
-/// A hash has one length for every type of ID. A collision only rewrites one more pack.
-pub(super) fn compute_key(id: i64) -> u64 {
-    XxHash3_64::oneshot(&id.to_le_bytes())
 }
 
 pub(super) async fn write_file(upload: &Upload, blobs: Vec<DroppedBlob>) -> Result<FileRef> {
@@ -79,8 +73,8 @@ pub(crate) async fn verify_files(storage: &Storage, files: Vec<FileRef>) -> Resu
 
 impl DroppedBlobIndex {
     /// Returns the files that a lookup of `ids` reads.
-    pub(crate) fn list_covering_files(&self, ids: &[i64]) -> Vec<FileRef> {
-        let keys = BTreeSet::from_iter(ids.iter().copied().map(compute_key));
+    pub(crate) fn list_covering_files(&self, ids: &RowIds) -> Vec<FileRef> {
+        let keys = BTreeSet::from_iter(ids.iter().map(RowIdRef::compute_hash));
         let files = self.files.iter().filter(|file| {
             keys.range(file.keys.start()..).next().is_some_and(|key| file.keys.contains(key))
         });
@@ -91,9 +85,9 @@ impl DroppedBlobIndex {
     pub(crate) async fn find_packs(
         &self,
         storage: &Storage,
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<BTreeSet<FileId>> {
-        let keys = BTreeSet::from_iter(ids.iter().copied().map(compute_key));
+        let keys = BTreeSet::from_iter(ids.iter().map(RowIdRef::compute_hash));
         let mut lists = read_files(storage, self.list_covering_files(ids));
         let mut packs = BTreeSet::new();
         while let Some(blobs) = lists.try_next().await? {

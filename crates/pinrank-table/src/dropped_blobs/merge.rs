@@ -116,13 +116,13 @@ mod tests {
     use pinrank_catalog::Catalog;
     use pinrank_storage::Storage;
 
-    use super::super::file::compute_key;
     use super::*;
 
     #[tokio::test]
     async fn lookup_in_a_split_node_reads_one_file() {
         let storage = Storage::in_memory(Catalog::in_memory());
         let upload = storage.begin_upload().await.unwrap();
+        let compute_key = |id| pinrank_core::RowIdRef::Integer(id).compute_hash();
         let get_pack = |id: i64| FileId(i128::from(id).to_le_bytes());
         let ids = 0..5 * MAX_FILE_ENTRY_COUNT as i64;
         let mut blobs =
@@ -136,11 +136,14 @@ mod tests {
             assert!(blobs.iter().all(|blob| keys.contains(&blob.key)));
             index.files.push(IndexFile { keys, file: write_file(&upload, blobs).await.unwrap() });
         }
-        assert_eq!(index.find_packs(&storage, &[7, 8, -1]).await, Ok([7, 8].map(get_pack).into()));
+        assert_eq!(
+            index.find_packs(&storage, &[7, 8, -1].into()).await,
+            Ok([7, 8].map(get_pack).into())
+        );
         // A read of any other file would fail.
         for file in index.files.iter_mut().filter(|file| !file.keys.contains(&compute_key(7))) {
             file.file.id = FileId::generate();
         }
-        assert_eq!(index.find_packs(&storage, &[7]).await, Ok([get_pack(7)].into()));
+        assert_eq!(index.find_packs(&storage, &[7].into()).await, Ok([get_pack(7)].into()));
     }
 }

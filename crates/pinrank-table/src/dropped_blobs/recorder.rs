@@ -3,12 +3,10 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
-use pinrank_core::{BlobHandle, FileId, FileRef, Result};
+use pinrank_core::{BlobHandle, FileId, FileRef, Result, RowIds};
 use roaring::RoaringBitmap;
 
-use super::file::{DroppedBlob, compute_key, write_file};
+use super::file::{DroppedBlob, write_file};
 use super::{DroppedBlobEdit, IndexFile, IndexState};
 use crate::commit::{SliceReader, WriteFiles};
 use crate::{LogEntry, RowAddress, SegmentEntry, Snapshot, WriterContext, decode_handles};
@@ -76,9 +74,9 @@ impl DroppedBlobRecorder {
             let mut reader = SliceReader::new(&*context.row_source, snapshot, &addresses, &columns);
             let mut unread = &addresses[..];
             while let Some(slice) = reader.read_slice().await? {
-                let ids = slice.column(0).as_primitive::<Int64Type>().values();
+                let ids = RowIds::from_array(slice.column(0));
                 for column in &slice.columns()[1..] {
-                    for ((&id, handle), address) in
+                    for ((id, handle), address) in
                         ids.iter().zip(decode_handles(column)).zip(unread)
                     {
                         let part = handle.map(BlobHandle::get_stored_part);
@@ -88,7 +86,7 @@ impl DroppedBlobRecorder {
                             false => dropped_positions.contains(address.position),
                         };
                         if is_listed {
-                            blobs.push(DroppedBlob { key: compute_key(id), pack });
+                            blobs.push(DroppedBlob { key: id.compute_hash(), pack });
                         }
                     }
                 }

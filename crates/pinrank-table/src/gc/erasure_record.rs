@@ -1,15 +1,12 @@
 //! The catalog records of erasures. They are keyed by the table's name, so they outlive its drop.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use chrono::{TimeDelta, Utc};
 use pinrank_catalog::{
     Catalog, Compare, FormatLevel, KeyValue, Operation, Revision, Transaction, encode_record,
     encode_value,
 };
-use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown};
-use pinrank_core::{Error, Result, SnapshotId, TableId};
+use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown, WriteRows};
+use pinrank_core::{Error, Result, RowIdRef, RowIds, SnapshotId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::format_head_key;
@@ -18,8 +15,8 @@ use crate::{TableSelector, TableWriter, Tables};
 const UNFINISHED_PREFIX: &str = "erasures/unfinished/";
 const FINISHED_PREFIX: &str = "erasures/finished/";
 const IDS_PREFIX: &str = "erasures/ids/";
-/// At most 576 KiB. An erasure of more IDs purges the whole table.
-const MAX_STORED_ID_COUNT: usize = 64 << 10;
+/// 65,536 integers, which take up to 576 KiB encoded. An erasure of more purges the whole table.
+const MAX_STORED_ID_BYTES: usize = 512 << 10;
 const ID_DIGIT_COUNT: usize = 16;
 const FINISHED_RETENTION: TimeDelta = TimeDelta::days(90);
 const MAX_LISTED_ERASURES: usize = 1000;
@@ -48,7 +45,7 @@ pub(super) enum Stage {
 /// The IDs of an unfinished erasure. Without this record, it purges the whole table.
 #[derive(Serialize, Deserialize)]
 struct ErasedIds {
-    ids: Vec<i64>,
+    ids: RowIds,
 }
 
 /// An erasure as of the catalog revision of its record.
@@ -67,15 +64,15 @@ impl Erasure {
     }
 
     /// Returns the sorted IDs of all `erasures`, unless one of them has stored none.
-    pub async fn read_ids(catalog: &Catalog, erasures: &[Self]) -> Result<Option<Arc<[i64]>>> {
-        let mut ids = BTreeSet::new();
+    pub async fn read_ids(catalog: &Catalog, erasures: &[Self]) -> Result<Option<RowIds>> {
+        let mut ids = RowIds::default();
         for erasure in erasures {
             let Some(entry) = catalog.get(&format_ids_key(&erasure.status)).await? else {
                 return Ok(None);
             };
-            ids.extend(entry.decode_record::<ErasedIds>()?.ids);
+            ids = ids.unite(&entry.decode_record::<ErasedIds>()?.ids);
         }
-        Ok(Some(ids.into_iter().collect()))
+        Ok(Some(ids))
     }
 
     /// Stores `stage` and `blockers`. It is `CONFLICT` if another node has changed the record.
@@ -143,20 +140,27 @@ impl TableWriter {
         action: Erase,
         table_id: Option<TableId>,
     ) -> Result<ErasureStatus> {
-        let (Erase { table, mut ids, reason, request_id }, tables) = (action, &self.context.tables);
+        let (Erase { table, ids, reason, request_id }, tables) = (action, &self.context.tables);
         if ids.is_empty() {
             return Err(Error::invalid_argument("ids is empty"));
         }
-        ids.sort_unstable();
-        ids.dedup();
+        let mut write = WriteRows { table, table_id, ..WriteRows::default() };
+        let ids = self.resolve_ids(&mut write, ids).await?;
+        let (WriteRows { table, table_id, .. }, mut bytes) = (write, Vec::new());
+        for id in ids.iter() {
+            if let RowIdRef::String(text) = id {
+                bytes.extend((text.len() as u32).to_le_bytes());
+            }
+            id.visit_bytes(|id_bytes| bytes.extend_from_slice(id_bytes));
+        }
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes())));
+        hasher.update(&bytes);
         let (id_count, ids_digest) = (ids.len() as u64, hasher.finalize().to_string());
 
         let table_id =
             tables.read_selected_head(TableSelector { name: &table, table_id }).await?.table_id;
         // A node of release 0.2.0 would not delete the record.
-        let stores_ids = ids.len() <= MAX_STORED_ID_COUNT
+        let stores_ids = ids.count_bytes() <= MAX_STORED_ID_BYTES
             && tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3;
         let stored_ids = stores_ids.then(|| encode_record(&ErasedIds { ids: ids.clone() }));
         let takedown = TakeDown {

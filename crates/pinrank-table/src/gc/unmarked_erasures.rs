@@ -38,7 +38,7 @@ impl UnmarkedErasures {
     /// Returns the edits that store that limit in the marks: a mark, and a lifting of no IDs.
     pub fn create_edits(&self, blocklist: &Blocklist) -> Vec<BlocklistEdit> {
         let Some(version) = self.get_min_restorable_version(blocklist) else { return Vec::new() };
-        let lifting = Arc::new(BlocklistChange { ids: Vec::new(), entry: None });
+        let lifting = Arc::new(BlocklistChange { ids: Vec::new().into(), entry: None });
         vec![BlocklistEdit::MarkErasure { version }, BlocklistEdit::Append(lifting)]
     }
 }

@@ -1,11 +1,12 @@
 //! The entries of a history, their order, and their encoding in blocks.
 
 use std::cmp::Reverse;
+use std::mem::replace;
 use std::ops::RangeInclusive;
 
 use pinrank_catalog::{decode_record, encode_record};
 use pinrank_core::api::ChangeType;
-use pinrank_core::{CommitId, Error, Result, TokenId};
+use pinrank_core::{CommitId, Error, Result, RowId, RowIdRef, RowIds, RowIdsBuilder, TokenId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,20 +23,24 @@ const MAX_CHANGE_TYPE: ChangeType = CHANGE_TYPES[CHANGE_TYPES.len() - 1];
 pub(super) type WritePosition = (u64, u32);
 
 /// The key of an entry. It is unique within a history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Key {
     /// The Unix time in milliseconds and the version of a commit, newest first.
     Time(Reverse<(i64, u64)>),
     Write(WritePosition),
     /// The rows of each write.
-    Change(WritePosition, i64, ChangeType),
+    Change(WritePosition, RowId, ChangeType),
     /// The writes of each row.
-    Row(i64, WritePosition, ChangeType),
+    Row(RowId, WritePosition, ChangeType),
 }
 
 impl Key {
-    pub const ALL: RangeInclusive<Self> = Self::Time(Reverse((i64::MAX, u64::MAX)))
-        ..=Self::Row(i64::MAX, (u64::MAX, u32::MAX), MAX_CHANGE_TYPE);
+    pub const MIN: Self = Self::Time(Reverse((i64::MAX, u64::MAX)));
+
+    /// Covers all keys from `self` on.
+    pub fn select_remaining(self) -> RangeInclusive<Self> {
+        self..=Self::Row(RowId::create_max(), (u64::MAX, u32::MAX), MAX_CHANGE_TYPE)
+    }
 
     /// Covers the commits up to `unix_time_ms`.
     pub fn select_times(unix_time_ms: i64) -> RangeInclusive<Self> {
@@ -45,16 +50,20 @@ impl Key {
     /// Covers the rows from `first_id` of write `first`, through those of write `last`.
     pub fn select_changes(
         first: WritePosition,
-        first_id: i64,
+        first_id: RowId,
         last: WritePosition,
     ) -> RangeInclusive<Self> {
         Self::Change(first, first_id, MIN_CHANGE_TYPE)
-            ..=Self::Change(last, i64::MAX, MAX_CHANGE_TYPE)
+            ..=Self::Change(last, RowId::create_max(), MAX_CHANGE_TYPE)
     }
 
     /// Covers the writes of row `id` from `first` through `last`.
-    pub fn select_row(id: i64, first: WritePosition, last: WritePosition) -> RangeInclusive<Self> {
-        Self::Row(id, first, MIN_CHANGE_TYPE)..=Self::Row(id, last, MAX_CHANGE_TYPE)
+    pub fn select_row(
+        id: RowIdRef,
+        first: WritePosition,
+        last: WritePosition,
+    ) -> RangeInclusive<Self> {
+        Self::Row(id.to_id(), first, MIN_CHANGE_TYPE)..=Self::Row(id.to_id(), last, MAX_CHANGE_TYPE)
     }
 }
 
@@ -93,37 +102,53 @@ struct Block {
 /// A delta is the wrapping difference from the previous element, or from 0.
 #[derive(Default, Serialize, Deserialize)]
 struct RowColumns {
+    /// Empty unless the IDs are integers.
     id_deltas: Vec<i64>,
+    /// The IDs, unless they are integers.
+    #[serde(default, skip_serializing_if = "RowIds::is_empty")]
+    ids: RowIds,
     version_deltas: Vec<i64>,
     sequences: Vec<u32>,
     change_types: Vec<u8>,
-    #[serde(skip)]
-    previous: (i64, u64),
 }
 
 impl RowColumns {
-    fn push(&mut self, id: i64, (version, sequence): WritePosition, change_type: ChangeType) {
-        let (previous_id, previous_version) = std::mem::replace(&mut self.previous, (id, version));
-        self.id_deltas.push(id.wrapping_sub(previous_id));
-        self.version_deltas.push(version.wrapping_sub(previous_version) as i64);
-        self.sequences.push(sequence);
-        self.change_types.push(change_type as u8);
+    fn new(rows: Vec<(&RowId, WritePosition, ChangeType)>) -> Self {
+        let (mut columns, mut ids) = (Self::default(), RowIdsBuilder::default());
+        let (mut previous_id, mut previous_version) = (0, 0);
+        for (id, (version, sequence), change_type) in rows {
+            match *id {
+                RowId::Integer(id) => {
+                    columns.id_deltas.push(id.wrapping_sub(replace(&mut previous_id, id)))
+                }
+                _ => ids.push(id.as_ref()),
+            }
+            let version_delta = version.wrapping_sub(replace(&mut previous_version, version));
+            columns.version_deltas.push(version_delta as i64);
+            columns.sequences.push(sequence);
+            columns.change_types.push(change_type as u8);
+        }
+        Self { ids: ids.finish(), ..columns }
     }
 
     fn append_to(
         self,
         entries: &mut Vec<Entry>,
-        create_key: impl Fn(i64, WritePosition, ChangeType) -> Key,
+        create_key: impl Fn(RowId, WritePosition, ChangeType) -> Key,
     ) -> Result<()> {
-        let (mut id, mut version) = (0_i64, 0_u64);
-        let deltas = self.id_deltas.into_iter().zip(self.version_deltas);
-        for (deltas, (sequence, code)) in
-            deltas.zip(self.sequences.into_iter().zip(self.change_types))
+        let add_delta = |id: &mut i64, delta: i64| {
+            *id = id.wrapping_add(delta);
+            Some(RowId::Integer(*id))
+        };
+        let integers = self.id_deltas.into_iter().scan(0, add_delta);
+        let (ids, mut version) = (integers.chain(self.ids.iter().map(RowIdRef::to_id)), 0_u64);
+        for ((id, version_delta), (sequence, code)) in
+            ids.zip(self.version_deltas).zip(self.sequences.into_iter().zip(self.change_types))
         {
             let change_type = CHANGE_TYPES.get(usize::from(code)).ok_or_else(|| {
                 Error::data_corrupted(format!("a history has the unknown change type {code}"))
             })?;
-            (id, version) = (id.wrapping_add(deltas.0), version.wrapping_add(deltas.1 as u64));
+            version = version.wrapping_add(version_delta as u64);
             entries.push(create_key(id, (version, sequence), *change_type).into());
         }
         Ok(())
@@ -132,17 +157,18 @@ impl RowColumns {
 
 /// Encodes ascending `entries`.
 pub(super) fn encode_block(entries: &[Entry]) -> Result<Vec<u8>> {
-    let mut block = Block::default();
+    let (mut block, mut changes, mut rows) = (Block::default(), Vec::new(), Vec::new());
     for entry in entries {
         match entry.key {
             Key::Time(Reverse(time)) => block.times.push(time),
             Key::Write(write) => {
                 block.writes.push((write, entry.details.clone().expect("a write has details")))
             }
-            Key::Change(write, id, change_type) => block.changes.push(id, write, change_type),
-            Key::Row(id, write, change_type) => block.rows.push(id, write, change_type),
+            Key::Change(write, ref id, change_type) => changes.push((id, write, change_type)),
+            Key::Row(ref id, write, change_type) => rows.push((id, write, change_type)),
         }
     }
+    [block.changes, block.rows] = [changes, rows].map(RowColumns::new);
     compress_record(&block)
 }
 
@@ -180,15 +206,15 @@ mod tests {
             reason: "court order".into(),
         };
         let mut entries = vec![Entry { key: Key::Write((7, 1)), details: Some(details.into()) }];
-        entries.push((*Key::ALL.start()).into());
+        entries.push(Key::MIN.into());
         for (id, version) in [(i64::MIN, u64::MAX), (i64::MAX, 1), (0, 2)] {
             for change_type in CHANGE_TYPES {
-                entries.push(Key::Change((version, 3), id, change_type).into());
-                entries.push(Key::Row(id, (version, u32::MAX), change_type).into());
+                entries.push(Key::Change((version, 3), id.into(), change_type).into());
+                entries.push(Key::Row(id.into(), (version, u32::MAX), change_type).into());
             }
         }
-        entries.sort_by_key(|entry| entry.key);
-        assert!(entries.iter().all(|entry| Key::ALL.contains(&entry.key)));
+        entries.sort_by_key(|entry| entry.key.clone());
+        assert!(entries.iter().all(|entry| Key::MIN.select_remaining().contains(&entry.key)));
         assert_eq!(decode_block(&encode_block(&entries).unwrap()).unwrap(), entries);
     }
 }

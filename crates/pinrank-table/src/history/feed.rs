@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use futures::FutureExt;
-use pinrank_core::api::{ChangeGroup, ChangePage, ChangeType, ListChanges};
-use pinrank_core::{CommitId, Error, Result, TableId};
+use pinrank_core::api::{ChangeGroup, ChangePage, ChangeType, ListChanges, count_listed_ids};
+use pinrank_core::{CommitId, Error, Result, RowId, TableId};
 
 use super::entry::Key;
 use super::query::{History, RowPosition};
@@ -17,7 +17,6 @@ const MAX_PAGE_ROW_COUNT: usize = 32_768;
 const UNKNOWN_COMMIT_ID: CommitId = CommitId([0; 16]);
 
 /// The last row that a consumer has, and the commit of its version.
-#[derive(Clone, Copy)]
 struct FeedCursor {
     table_id: TableId,
     commit_id: CommitId,
@@ -27,6 +26,7 @@ struct FeedCursor {
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { table_id, commit_id, position: ((version, sequence), id) } = self;
+        let id = id.as_ref().format_token();
         write!(formatter, "{table_id}/{commit_id}/{version}/{sequence}/{id}")
     }
 }
@@ -40,7 +40,8 @@ impl FromStr for FeedCursor {
             else {
                 return None;
             };
-            let position = ((version.parse().ok()?, sequence.parse().ok()?), id.parse().ok()?);
+            let position =
+                ((version.parse().ok()?, sequence.parse().ok()?), RowId::parse_token(id)?);
             Some(Self {
                 table_id: table_id.parse().ok()?,
                 commit_id: commit_id.parse().ok()?,
@@ -55,16 +56,9 @@ impl FromStr for FeedCursor {
     }
 }
 
+/// No write has this sequence, so the ID is arbitrary.
 fn get_version_end(version: u64) -> RowPosition {
-    ((version, u32::MAX), i64::MAX)
-}
-
-fn get_successor(((version, sequence), id): RowPosition) -> RowPosition {
-    match (sequence.checked_add(1), id.checked_add(1)) {
-        (_, Some(id)) => ((version, sequence), id),
-        (Some(sequence), None) => ((version, sequence), i64::MIN),
-        (None, None) => ((version + 1, 0), i64::MIN),
-    }
+    ((version, u32::MAX), i64::MAX.into())
 }
 
 impl Tables {
@@ -75,6 +69,7 @@ impl Tables {
         action: ListChanges,
     ) -> Result<ChangePage> {
         let cursor = action.cursor.as_deref().map(FeedCursor::from_str).transpose()?;
+        let commit_id = cursor.as_ref().map(|cursor| cursor.commit_id);
         let position = match (action.from_version, cursor) {
             (Some(version), None) => get_version_end(version),
             (None, Some(cursor)) => {
@@ -94,9 +89,9 @@ impl Tables {
                 "page_row_count is {row_count}; it must be from 1 to {MAX_PAGE_ROW_COUNT}"
             )));
         }
-        let (commit_id, to_version) = (cursor.map(|cursor| cursor.commit_id), action.to_version);
+
         self.query_history(table, |history| {
-            history.read_feed(position, commit_id, to_version, row_count).boxed()
+            history.read_feed(position.clone(), commit_id, action.to_version, row_count).boxed()
         })
         .await
     }
@@ -132,7 +127,10 @@ impl History {
                 "to_version is {to_version}, but the feed starts after version {version}"
             )));
         }
-        let start = get_successor(position);
+        let start = match position.0 {
+            (_, u32::MAX) => ((version + 1, 0), RowId::MIN),
+            _ => position.clone(),
+        };
         if start.0.0 < self.first_version {
             return Err(Error::snapshot_expired(format!(
                 "the history of table {table_id} is incomplete through version {}, because of an upgrade \
@@ -140,11 +138,16 @@ impl History {
                 self.first_version - 1
             )));
         }
-        let mut rows = self.read_changes(start, (to_version, u32::MAX), row_count + 1).await?;
+        let mut rows = self.read_changes(start, (to_version, u32::MAX), row_count + 2).await?;
+        rows.retain(|row| row.0 != position);
+        let row_count =
+            row_count.min(count_listed_ids(rows.iter().map(|((_, id), _)| id.as_ref())));
         let has_more = rows.len() > row_count;
         rows.truncate(row_count);
-        position =
-            rows.last().filter(|_| has_more).map_or(get_version_end(to_version), |row| row.0);
+        position = rows
+            .last()
+            .filter(|_| has_more)
+            .map_or(get_version_end(to_version), |row| row.0.clone());
         let cursor =
             FeedCursor { table_id, commit_id: self.read_commit_id(position.0.0).await?, position };
 
@@ -154,7 +157,7 @@ impl History {
         let groups = rows.chunk_by(|left, right| (left.0.0, left.1) == (right.0.0, right.1));
         let changes = groups.map(|rows| {
             let (((version, _), _), change_type) = rows[0];
-            ChangeGroup { version, change_type, ids: rows.iter().map(|((_, id), _)| *id).collect() }
+            ChangeGroup { version, change_type, ids: rows.iter().map(|((_, id), _)| id).collect() }
         });
         Ok(ChangePage {
             table_id,

@@ -4,13 +4,11 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use pinrank_catalog::{
     Compare, KeyRange, KeyValue, Operation, RangeQuery, Revision, Transaction, encode_record,
 };
 use pinrank_core::api::ChangeType;
-use pinrank_core::{Error, ErrorCode, FileRef, Result, TableId};
+use pinrank_core::{Error, ErrorCode, FileRef, Result, RowId, RowIdRef, RowIds, TableId};
 use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
@@ -164,9 +162,9 @@ impl Indexer<'_> {
 
     async fn add_rows(&mut self, version: u64, rows: &[ChangedRow]) -> Result<()> {
         let mut addressed_rows = Vec::new();
-        for &(write, change_type, name) in rows {
-            match name {
-                RowName::Id(id) => self.add_row(write, change_type, id),
+        for &(write, change_type, ref name) in rows {
+            match *name {
+                RowName::Id(ref id) => self.add_row(write, change_type, id.clone()),
                 RowName::Address(address) => addressed_rows.push((write, change_type, address)),
             }
         }
@@ -201,12 +199,16 @@ impl Indexer<'_> {
         })
     }
 
-    async fn read_ids(&self, snapshot: &Snapshot, addresses: Vec<RowAddress>) -> Result<Vec<i64>> {
+    async fn read_ids(
+        &self,
+        snapshot: &Snapshot,
+        addresses: Vec<RowAddress>,
+    ) -> Result<Vec<RowId>> {
         let (columns, mut ids) = ([snapshot.schema.id_column()], Vec::new());
         let mut reader =
             SliceReader::new(self.tables.get_row_source(), snapshot, &addresses, &columns);
         while let Some(batch) = reader.read_slice().await? {
-            ids.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
+            ids.extend(RowIds::from_array(batch.column(0)).iter().map(RowIdRef::to_id));
         }
         Ok(ids)
     }
@@ -225,8 +227,8 @@ impl Indexer<'_> {
         }
     }
 
-    fn add_row(&mut self, write: WritePosition, change_type: ChangeType, id: i64) {
-        let keys = [Key::Change(write, id, change_type), Key::Row(id, write, change_type)];
+    fn add_row(&mut self, write: WritePosition, change_type: ChangeType, id: RowId) {
+        let keys = [Key::Change(write, id.clone(), change_type), Key::Row(id, write, change_type)];
         self.entries.extend(keys.map(Entry::from));
     }
 

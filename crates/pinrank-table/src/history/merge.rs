@@ -43,8 +43,7 @@ impl Tables {
                 None => {
                     runs.sort();
                     let inputs = runs[..INPUT_RUN_COUNT].iter().map(|(_, key)| (*key).clone());
-                    let state =
-                        MergeState { input_keys: inputs.collect(), next_key: *Key::ALL.start() };
+                    let state = MergeState { input_keys: inputs.collect(), next_key: Key::MIN };
                     (Run { merge: Some(state), ..Run::default() }, 0)
                 }
             };
@@ -70,7 +69,7 @@ impl Tables {
             Error::data_corrupted(format!("catalog key '{merge_key}' has no merge"))
         })?;
         let (mut streams, mut input_files) = (Vec::new(), Vec::new());
-        let ranges = KeyRanges::from([next_key..=*Key::ALL.end()]);
+        let ranges = KeyRanges::from([next_key.select_remaining()]);
         for key in &input_keys {
             let (run, _) = view.runs.get(key).ok_or_else(|| {
                 Error::data_corrupted(format!("the input '{key}' of a merge is absent"))
@@ -84,7 +83,7 @@ impl Tables {
             if writer.entry_count >= TARGET_PART_ENTRY_COUNT
                 || writer.count_bytes() >= TARGET_PART_BYTES
             {
-                let (input_keys, next_key) = (input_keys.clone(), entries[0].key);
+                let (input_keys, next_key) = (input_keys.clone(), entries[0].key.clone());
                 output.merge = Some(MergeState { input_keys, next_key });
                 break;
             }

@@ -9,12 +9,14 @@ use futures::future::BoxFuture;
 use pinrank_catalog::FormatLevel;
 use pinrank_core::api::{
     ChangeType, HistoryPage, ListHistory, MAX_HISTORY_IDS, MAX_LISTED_IDS, Retention, WriteInfo,
+    count_listed_ids,
 };
-use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
+use pinrank_core::{Error, ErrorCode, Result, RowId, RowIds, SnapshotId, TableId};
 
 use super::entry::{Entry, Key, WritePosition};
 use super::view::HistoryView;
 use crate::commit::COMPACTION_OPERATION;
+use crate::segment::sort_ids;
 use crate::{Pin, SnapshotSelector, TableSelector, Tables};
 
 /// With their reasons and IDs, they stay below the 4 MiB that gRPC clients accept by default.
@@ -23,7 +25,7 @@ const MAX_PAGE_WRITE_COUNT: usize = 1000;
 const MAX_CLOCK_LEAD: TimeDelta = TimeDelta::seconds(10);
 
 /// A row of a write. Pages end at one.
-pub(super) type RowPosition = (WritePosition, i64);
+pub(super) type RowPosition = (WritePosition, RowId);
 
 /// A view that is complete through `head`.
 pub(super) struct History {
@@ -70,9 +72,13 @@ impl Tables {
         mut table: TableSelector<'_>,
         action: ListHistory,
     ) -> Result<HistoryPage> {
-        let ids = action.ids.map(BTreeSet::from_iter);
-        if let Some(count) =
-            ids.as_ref().map(BTreeSet::len).filter(|&count| count > MAX_HISTORY_IDS)
+        let mut ids = action.ids;
+        if let Some(ids) = &mut ids {
+            let (table_id, id_type) = self.read_id_type(table).await?;
+            table.table_id = Some(table_id);
+            *ids = sort_ids(ids.convert_to(id_type)?).await?;
+        }
+        if let Some(count) = ids.as_ref().map(RowIds::len).filter(|&count| count > MAX_HISTORY_IDS)
         {
             return Err(Error::invalid_argument(format!(
                 "ids has {count} elements; the limit is {MAX_HISTORY_IDS}"
@@ -85,14 +91,14 @@ impl Tables {
         }
         let since = action.since;
         self.query_history(table, |history| {
-            let ids = ids.clone();
+            let (ids, token) = (ids.clone(), token.clone());
             async move {
                 let start = match (token, since) {
                     (Some((_, start)), _) => start,
-                    (None, None) => ((0, 0), i64::MIN),
+                    (None, None) => ((0, 0), RowId::MIN),
                     (None, Some(since)) => {
                         let version = history.find_version(since.timestamp_millis() - 1).await?;
-                        ((version.map_or(0, |version| version + 1), 0), i64::MIN)
+                        ((version.map_or(0, |version| version + 1), 0), RowId::MIN)
                     }
                 };
                 history.read_page(start, ids).await
@@ -203,21 +209,17 @@ impl History {
         Ok(changes)
     }
 
-    async fn read_page(
-        &self,
-        start: RowPosition,
-        ids: Option<BTreeSet<i64>>,
-    ) -> Result<HistoryPage> {
+    async fn read_page(&self, start: RowPosition, ids: Option<RowIds>) -> Result<HistoryPage> {
         let (view, first, last) = (&self.view, start.0, (self.head.version, u32::MAX));
         let (mut writes, mut changes);
         if let Some(ids) = ids {
-            let ranges = Vec::from_iter(ids.into_iter().map(|id| Key::select_row(id, first, last)));
+            let ranges = Vec::from_iter(ids.iter().map(|id| Key::select_row(id, first, last)));
             changes = list_changes(view.read_entries(ranges, first.0, usize::MAX).await?);
-            changes.retain(|&(position, _)| position >= start);
+            changes.retain(|(position, _)| *position >= start);
             let keys =
                 BTreeSet::from_iter(changes.iter().map(|((write, _), _)| Key::Write(*write)));
             let ranges = Vec::from_iter(
-                keys.into_iter().take(MAX_PAGE_WRITE_COUNT + 1).map(|key| key..=key),
+                keys.into_iter().take(MAX_PAGE_WRITE_COUNT + 1).map(|key| key.clone()..=key),
             );
             writes = list_writes(view.read_entries(ranges, first.0, usize::MAX).await?);
         } else {
@@ -228,23 +230,26 @@ impl History {
             changes = self.read_changes(start, last, MAX_LISTED_IDS + 1).await?;
         }
         let next_write =
-            writes.get(MAX_PAGE_WRITE_COUNT).map(|write| (get_position(write), i64::MIN));
-        let end =
-            changes.get(MAX_LISTED_IDS).map(|change| change.0).into_iter().chain(next_write).min();
-        let is_in_page = |position| end.is_none_or(|end| position < end);
+            writes.get(MAX_PAGE_WRITE_COUNT).map(|write| (get_position(write), RowId::MIN));
+        let listed_count = count_listed_ids(changes.iter().map(|((_, id), _)| id.as_ref()));
+        let next_row = changes.get(listed_count).map(|change| change.0.clone());
+        let end = next_row.into_iter().chain(next_write).min();
+        let is_in_page = |position: &RowPosition| end.as_ref().is_none_or(|end| position < end);
         let mut rows =
-            changes.into_iter().map(|change| change.0).filter(|&row| is_in_page(row)).peekable();
+            changes.iter().map(|change| &change.0).filter(|row| is_in_page(row)).peekable();
         writes.retain_mut(|write| {
             let position = get_position(write);
             // The entry of a write may have been in a lost file.
             while rows.next_if(|row| row.0 < position).is_some() {}
-            write.ids.extend(std::iter::from_fn(|| Some(rows.next_if(|row| row.0 == position)?.1)));
+            write.ids =
+                std::iter::from_fn(|| Some(&rows.next_if(|row| row.0 == position)?.1)).collect();
             write.operation != COMPACTION_OPERATION
-                && (!write.ids.is_empty() || is_in_page((position, i64::MAX)))
+                && (!write.ids.is_empty() || end.as_ref().is_none_or(|end| position < end.0))
         });
         let table_id = self.head.table_id;
-        let next_page_token =
-            end.map(|((version, sequence), id)| format!("{table_id}/{version}/{sequence}/{id}"));
+        let next_page_token = end.map(|((version, sequence), id)| {
+            format!("{table_id}/{version}/{sequence}/{}", id.as_ref().format_token())
+        });
         Ok(HistoryPage { table_id, first_version: self.first_version, writes, next_page_token })
     }
 }
@@ -265,7 +270,7 @@ fn list_writes(entries: Vec<Entry>) -> Vec<WriteInfo> {
             token: details.token_id,
             operation: details.operation,
             reason: details.reason,
-            ids: Vec::new(),
+            ids: RowIds::default(),
         })
     };
     entries.into_iter().filter_map(describe_write).collect()
@@ -296,7 +301,7 @@ fn parse_page_token(token: &str) -> Result<(TableId, RowPosition)> {
             return None;
         };
         let write = (version.parse().ok()?, sequence.parse().ok()?);
-        Some((table_id.parse().ok()?, (write, id.parse().ok()?)))
+        Some((table_id.parse().ok()?, (write, RowId::parse_token(id)?)))
     };
     parse_fields().ok_or_else(|| {
         Error::invalid_argument(format!("page_token '{token:.100}' is not a next_page_token"))

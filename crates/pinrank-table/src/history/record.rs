@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pinrank_catalog::{FormatLevel, Operation, Transaction, decode_record, encode_record};
 use pinrank_core::api::ChangeType;
-use pinrank_core::{CommitId, FileId, Result, TableId, TokenId};
+use pinrank_core::{CommitId, FileId, Result, RowId, RowIds, TableId, TokenId};
 use pinrank_storage::UploadTicket;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -36,20 +36,18 @@ pub(crate) struct WriteRecord {
 /// The rows of one write. A row that is both deleted and inserted is updated.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ChangedRows {
-    ids: Vec<(ChangeType, Vec<i64>)>,
+    ids: Vec<(ChangeType, RowIds)>,
     /// Each segment is in the write's version or in the previous one.
     positions: Vec<(ChangeType, FileId, RoaringBitmap)>,
 }
 
-#[derive(Clone, Copy)]
 pub(super) enum RowName {
-    Id(i64),
+    Id(RowId),
     Address(RowAddress),
 }
 
 impl ChangedRows {
-    pub fn add_ids(&mut self, change_type: ChangeType, ids: impl IntoIterator<Item = i64>) {
-        let ids = Vec::from_iter(ids);
+    pub fn add_ids(&mut self, change_type: ChangeType, ids: RowIds) {
         if !ids.is_empty() {
             self.ids.push((change_type, ids));
         }
@@ -99,7 +97,7 @@ impl ChangedRows {
     /// The order is part of the format, because the indexer's progress counts rows.
     pub(super) fn iter(&self) -> impl Iterator<Item = (ChangeType, RowName)> + Send {
         let ids = self.ids.iter().flat_map(|(change_type, ids)| {
-            ids.iter().map(move |&id| (*change_type, RowName::Id(id)))
+            ids.iter().map(move |id| (*change_type, RowName::Id(id.to_id())))
         });
         ids.chain(self.positions.iter().flat_map(|(change_type, segment_id, positions)| {
             RowAddress::list_rows(*segment_id, positions)

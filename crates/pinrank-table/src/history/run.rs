@@ -73,14 +73,14 @@ impl Run {
 
     /// Streams the entries in `ranges`. It reads only the blocks that can have one.
     pub fn read_entries(&self, storage: &Storage, ranges: &KeyRanges) -> EntryStream {
-        let parts = select_overlapping(&self.parts, |part| part.first_key, ranges);
+        let parts = select_overlapping(&self.parts, |part| &part.first_key, ranges);
         let (index_storage, index_ranges) = (storage.clone(), ranges.clone());
         let reads = stream::iter(parts).map(move |part| {
             let (storage, ranges) = (index_storage.clone(), index_ranges.clone());
             async move {
                 let index = part.read_extents(&storage, &[part.index]).await?.remove(0);
                 let index: Vec<(Key, Extent)> = decompress_record(&index)?;
-                let blocks = select_overlapping(&index, |block| block.0, &ranges);
+                let blocks = select_overlapping(&index, |block| &block.0, &ranges);
                 let extents = blocks.chunks(BLOCKS_PER_READ).map(|blocks| {
                     Ok((part.clone(), Vec::from_iter(blocks.iter().map(|block| block.1))))
                 });
@@ -143,7 +143,7 @@ fn decode_blocks(blocks: &[Bytes], ranges: &[RangeInclusive<Key>]) -> Result<Vec
     let mut entries = Vec::new();
     for block in blocks {
         let is_selected = |entry: &Entry| {
-            find_next_range(ranges, entry.key).is_some_and(|range| *range.start() <= entry.key)
+            find_next_range(ranges, &entry.key).is_some_and(|range| *range.start() <= entry.key)
         };
         entries.extend(decode_block(block)?.into_iter().filter(is_selected));
     }
@@ -151,20 +151,23 @@ fn decode_blocks(blocks: &[Bytes], ranges: &[RangeInclusive<Key>]) -> Result<Vec
 }
 
 /// Returns the first of `ranges` that does not end before `key`.
-fn find_next_range(ranges: &[RangeInclusive<Key>], key: Key) -> Option<&RangeInclusive<Key>> {
-    ranges.get(ranges.partition_point(|range| *range.end() < key))
+fn find_next_range<'a>(
+    ranges: &'a [RangeInclusive<Key>],
+    key: &Key,
+) -> Option<&'a RangeInclusive<Key>> {
+    ranges.get(ranges.partition_point(|range| range.end() < key))
 }
 
 /// Returns the `items` that overlap `ranges`. Each item extends to the first key of the next.
 fn select_overlapping<T: Clone>(
     items: &[T],
-    get_first_key: impl Fn(&T) -> Key,
+    get_first_key: impl Fn(&T) -> &Key,
     ranges: &[RangeInclusive<Key>],
 ) -> Vec<T> {
     let (mut selected, mut next_index) = (Vec::new(), 0);
     for range in ranges {
         let [start, end] = [range.start(), range.end()]
-            .map(|&key| items.partition_point(|item| get_first_key(item) <= key));
+            .map(|key| items.partition_point(|item| get_first_key(item) <= key));
         selected.extend_from_slice(&items[start.saturating_sub(1).max(next_index).min(end)..end]);
         next_index = next_index.max(end);
     }
@@ -209,7 +212,7 @@ impl PartWriter {
         if !entries.is_empty() {
             self.append_block(&entries)?;
         }
-        let Some(&(first_key, _)) = self.index.first() else {
+        let Some((first_key, _)) = self.index.first().cloned() else {
             return Ok((None, PayloadUpload(None)));
         };
         let index = compress_record(&self.index)?;
@@ -225,7 +228,7 @@ impl PartWriter {
 
     fn append_block(&mut self, entries: &[Entry]) -> Result<()> {
         let extent = self.append_bytes(&encode_block(entries)?);
-        self.index.push((entries[0].key, extent));
+        self.index.push((entries[0].key.clone(), extent));
         Ok(())
     }
 
@@ -249,8 +252,9 @@ pub(super) fn merge_streams(streams: Vec<EntryStream>) -> EntryStream {
         futures::future::try_join_all(Vec::from_iter(refills)).await?;
         inputs.retain(|(_, buffer)| buffer.len() > 0);
         // No input has an unread entry up to this key.
-        let last_keys = inputs.iter().filter_map(|(_, buffer)| Some(buffer.as_slice().last()?.key));
-        let Some(last_key) = last_keys.min() else { return Ok(None) };
+        let last_keys =
+            inputs.iter().filter_map(|(_, buffer)| Some(&buffer.as_slice().last()?.key));
+        let Some(last_key) = last_keys.min().cloned() else { return Ok(None) };
         let mut entries = Vec::new();
         for (_, buffer) in &mut inputs {
             let count = buffer.as_slice().partition_point(|entry| entry.key <= last_key);
@@ -264,7 +268,7 @@ pub(super) fn merge_streams(streams: Vec<EntryStream>) -> EntryStream {
 pub(super) async fn sort_entries(mut entries: Vec<Entry>) -> Result<Vec<Entry>> {
     run_bulk_computation(entries.len() > BLOCK_ENTRY_COUNT, move || {
         // The stable sort merges the ascending slices that its input consists of.
-        entries.sort_by_key(|entry| entry.key);
+        entries.sort_by(|left, right| left.key.cmp(&right.key));
         Ok(entries)
     })
     .await

@@ -21,7 +21,7 @@ async fn commit_takedown(tables: &Tables, ids: &[i64], has_record: bool) -> Resu
     let head = tables.get_head(TABLE).await?;
     let append = tables.prepare_append(TABLE, &head, LogEntry::new("take_down")).await?;
     let mut rows = ChangedRows::default();
-    rows.add_ids(ChangeType::TakeDown, ids.iter().copied());
+    rows.add_ids(ChangeType::TakeDown, ids.iter().copied().collect());
     let (operation, reason) = ("take_down".into(), format!("after {}", head.id.version));
     let write = WriteRecord { sequence: 0, operation, token_id: None, reason, rows };
     let record = PreparedRecord::new(tables, head.id.table_id, vec![write]).await?;
@@ -35,13 +35,14 @@ async fn commit_takedown(tables: &Tables, ids: &[i64], has_record: bool) -> Resu
 }
 
 async fn read_history(tables: &Tables, ids: Option<Vec<i64>>) -> Result<Writes> {
+    let ids = ids.map(Into::into);
     let mut action = ListHistory { table: TABLE.into(), ids, since: None, page_token: None };
     let mut writes = Writes::new();
     loop {
         let page = tables.list_history(TABLE.into(), action.clone()).await?;
         for write in page.writes {
             assert_eq!(write.reason, format!("after {}", write.version - 1));
-            writes.entry(write.version).or_default().extend(write.ids);
+            writes.entry(write.version).or_default().extend(write.ids.to_integers());
         }
         action.page_token = page.next_page_token;
         if action.page_token.is_none() {
@@ -63,7 +64,7 @@ async fn read_feed(tables: &Tables, from_version: u64) -> Result<Writes> {
     loop {
         let page = tables.list_changes(TABLE.into(), action.clone()).await?;
         for group in page.changes {
-            writes.entry(group.version).or_default().extend(group.ids);
+            writes.entry(group.version).or_default().extend(group.ids.to_integers());
         }
         if !page.has_more {
             return Ok(writes);

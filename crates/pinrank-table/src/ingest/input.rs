@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int64Type;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::{Error, IdType, MAX_ID_LIST_BYTES, Result, RowIds, RowIdsBuilder, TableSchema};
 use pinrank_storage::is_reference_record;
 use tokio::time::sleep;
 
@@ -16,7 +15,7 @@ use super::budget::{Reservation, UploadBudget};
 use super::received_batch::{ReceivedBatch, SliceSize};
 use crate::blocklist::InputCheck;
 use crate::fingerprint::Fingerprint;
-use crate::segment::run_cpu_task;
+use crate::segment::{run_cpu_task, sort_ids};
 
 /// An upload up to this size never waits for memory.
 const MAX_UNRESERVED_BYTES: u64 = 1 << 20;
@@ -43,8 +42,8 @@ pub(crate) struct InputReader<'a> {
     /// The columns of the first batch, which all batches have.
     columns: Option<Vec<usize>>,
     /// The IDs of all rows so far, in stream order.
-    ids: Vec<i64>,
-    barred_ids: Vec<i64>,
+    ids: RowIdsBuilder,
+    barred_ids: RowIdsBuilder,
     fingerprint: Fingerprint,
     pub(super) has_ended: bool,
     /// Whether the stream has yielded an error, which is no verdict on its rows.
@@ -56,7 +55,7 @@ pub(crate) struct InputSummary {
     /// The columns that it has, ascending.
     pub columns: Vec<usize>,
     /// The IDs whose rows were dropped, ascending.
-    pub barred_ids: Arc<[i64]>,
+    pub barred_ids: RowIds,
     /// The hash of all its rows.
     pub fingerprint: Fingerprint,
 }
@@ -143,40 +142,46 @@ impl<'a> InputReader<'a> {
         let conversion = run_cpu_task(byte_count, move || {
             let rows = schema.normalize_columns(&batch, first_row_index)?;
             schema.check_no_records(batch.schema_ref(), &rows, is_reference_record)?;
-            let (ids, mut fingerprint) = (get_supplied_ids(&schema, &rows), Fingerprint::default());
+            let (ids, mut fingerprint) = (schema.get_ids(&rows), Fingerprint::default());
             for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
-                fingerprint.add_column(field.name(), ids, values);
+                fingerprint.add_column(field.name(), &ids, values);
             }
             Ok((rows, fingerprint))
         });
         let (rows, fingerprint) = conversion.await?;
         self.check_columns(&rows)?;
         self.fingerprint += fingerprint;
-        let ids = get_supplied_ids(&self.schema, &rows);
-        self.ids.extend_from_slice(ids);
+        let ids = self.schema.get_ids(&rows);
+        if ids.get_type() == IdType::String
+            && self.ids.count_bytes() + ids.count_bytes() > MAX_ID_LIST_BYTES
+        {
+            return Err(Error::invalid_argument(format!(
+                "the string IDs of the write exceed the limit of {MAX_ID_LIST_BYTES} bytes after row {}; split it",
+                self.ids.len()
+            )));
+        }
+        self.ids.append(&ids);
         let Some(blocklist) = &mut self.blocklist else { return Ok(rows) };
-        let barred_ids = Box::pin(blocklist.find_barred_ids(ids)).await?;
+        let barred_ids = Box::pin(blocklist.find_barred_ids(&ids)).await?;
         if barred_ids.is_empty() {
             return Ok(rows);
         }
-        self.barred_ids.extend(&barred_ids);
-        let schema = self.schema.clone();
+        self.barred_ids.append(&barred_ids);
         run_cpu_task(byte_count, move || {
-            let ids = get_supplied_ids(&schema, &rows).iter();
-            let is_allowed = Vec::from_iter(ids.map(|id| barred_ids.binary_search(id).is_err()));
+            let is_allowed = Vec::from_iter(ids.iter().map(|id| !barred_ids.contains(id)));
             Ok(filter_record_batch(&rows, &BooleanArray::from(is_allowed))?)
         })
         .await
     }
 
     /// Refuses a repeated ID. Call it after the last batch.
-    pub async fn finish(mut self) -> Result<InputSummary> {
+    pub async fn finish(self) -> Result<InputSummary> {
         let (schema, ids) = (self.schema.clone(), self.ids);
-        run_cpu_task(size_of_val(&ids[..]) as u64, move || schema.sort_unique_ids(&ids, 0)).await?;
-        self.barred_ids.sort_unstable();
+        run_cpu_task(ids.count_bytes() as u64, move || schema.check_unique_ids(&ids.finish(), 0))
+            .await?;
         Ok(InputSummary {
             columns: self.columns.unwrap_or_default(),
-            barred_ids: self.barred_ids.into(),
+            barred_ids: sort_ids(self.barred_ids.finish()).await?,
             fingerprint: self.fingerprint,
         })
     }
@@ -204,11 +209,4 @@ impl<'a> InputReader<'a> {
         }
         Ok(())
     }
-}
-
-/// Returns the row IDs of a batch that has the ID column and any others.
-pub(crate) fn get_supplied_ids<'a>(schema: &TableSchema, rows: &'a RecordBatch) -> &'a [i64] {
-    rows[schema.arrow_schema().field(schema.id_column()).name()]
-        .as_primitive::<Int64Type>()
-        .values()
 }

@@ -19,7 +19,7 @@ use arrow::array::{RecordBatch, new_null_array};
 use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::stream::FuturesOrdered;
 use futures::{SinkExt, StreamExt};
-use pinrank_core::{Error, ErrorCode, Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, Result, RowIds, TableSchema};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +27,12 @@ use self::budget::Reservation;
 pub(crate) use self::budget::UploadBudget;
 use self::chunk::{Chunk, StoredChunk};
 use self::input::InputEvent;
-pub(crate) use self::input::{InputReader, InputSummary, get_supplied_ids};
+pub(crate) use self::input::{InputReader, InputSummary};
 pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
 pub(crate) use self::values::{StagedValues, stage_values};
 use crate::row_limit::check_input_rows;
 use crate::segment::{
-    MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, get_ids, write_segment,
+    MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, write_segment,
 };
 
 /// The number of packs that one stream uploads at a time.
@@ -43,7 +43,7 @@ const MAX_CONCURRENT_PACKS: usize = 3;
 pub(crate) struct StagedSegment {
     pub segment: SegmentRef,
     /// The IDs of its rows, by position.
-    pub ids: Arc<[i64]>,
+    pub ids: RowIds,
 }
 
 /// Writes all rows of `input` into `upload`, with nulls in the columns that it lacks.
@@ -179,7 +179,7 @@ impl SegmentBuilder {
     async fn write_segment(self, upload: &Upload, schema: &TableSchema) -> Result<StagedSegment> {
         let (batches, packs): (Vec<_>, Vec<_>) =
             self.chunks.into_iter().map(|chunk| (chunk.rows, chunk.packs)).unzip();
-        let ids = batches.iter().flat_map(|batch| get_ids(schema, batch)).copied().collect();
+        let ids = RowIds::concat(batches.iter().map(|batch| schema.get_ids(batch)));
         Ok(StagedSegment {
             segment: write_segment(upload, schema, batches, &packs.concat()).await?,
             ids,

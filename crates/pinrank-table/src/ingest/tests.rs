@@ -59,7 +59,7 @@ async fn null_empty_and_large_blobs_round_trip_across_packs() {
     let (storage, upload) = begin_upload().await;
     let batches = [0..3, 3..3, 3..99, 99..100].map(|ids| create_batch(ids, create_blob));
     let staged = stage_batches(&upload, batches).await.unwrap();
-    assert_eq!(*staged[0].ids, Vec::from_iter(0..100));
+    assert_eq!(staged[0].ids, Vec::from_iter(0..100));
 
     let packs = read_pack_list(&storage, &staged[0].segment).await.unwrap();
     assert_eq!(packs.len(), 3);
@@ -174,7 +174,10 @@ async fn concurrent_uploads_that_each_exceed_the_budget_keep_every_row() {
             let segments = stage_rows(&upload, &mut input).await.unwrap();
             segments.into_iter().map(|segment| segment.ids).collect()
         };
-        assert!(ids.len() > 1 && ids.concat().into_iter().eq(0..300_000));
+        assert!(
+            ids.len() > 1
+                && pinrank_core::RowIds::concat(&ids).to_integers().into_iter().eq(0..300_000)
+        );
         // The budget and the unreserved 1 MiB hold fewer rows.
         assert!(is_merge || ids.iter().all(|ids| ids.len() <= 120_000));
     };
@@ -230,5 +233,5 @@ async fn small_rows_of_a_merge_do_not_retain_many_large_messages() {
     });
     let mut input = InputReader::new(create_schema(), None, &budget, stream::iter(batches));
     let chunks = stage_values(&upload, &mut input).await.unwrap();
-    assert!(chunks.iter().flat_map(|chunk| chunk.ids.iter().copied()).eq(0..12));
+    assert!(chunks.iter().flat_map(|chunk| chunk.ids.to_integers()).eq(0..12));
 }

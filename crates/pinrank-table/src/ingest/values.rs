@@ -1,15 +1,13 @@
 //! Turns the input of a merge into uploaded patch values.
 
-use std::sync::Arc;
-
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::{Error, Result, RowIds, TableSchema};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
 use super::budget::Reservation;
-use super::input::{InputEvent, InputReader, get_supplied_ids};
+use super::input::{InputEvent, InputReader};
 use super::received_batch::MAX_RETAINED_BYTES;
 use crate::PatchValues;
 use crate::patch::sort_by_id;
@@ -24,7 +22,7 @@ const TARGET_CHUNK_BYTES: u64 = 16 << 20;
 pub(crate) struct StagedValues {
     pub values: PatchValues,
     /// Ascending and unique.
-    pub ids: Arc<[i64]>,
+    pub ids: RowIds,
 }
 
 /// Writes all rows of `input` into `upload`.
@@ -61,7 +59,7 @@ async fn stage_chunk(upload: &Upload, input: &mut InputReader<'_>) -> Result<Opt
     let schema = input.schema.clone();
     let sort = move || sort_by_id(&schema, &concat_batches(batches[0].schema_ref(), &batches)?);
     let rows = run_cpu_task(byte_count, sort).await?;
-    let ids = get_supplied_ids(&input.schema, &rows).into();
+    let ids = input.schema.get_ids(&rows);
     Ok(Some(StagedValues { values: PatchValues::write(rows, async { Ok(upload) }).await?, ids }))
 }
 

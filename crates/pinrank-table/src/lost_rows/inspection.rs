@@ -2,12 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::Int64Type;
+use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pinrank_core::api::LostRows;
-use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
+use pinrank_core::{Error, FileId, FileRef, GroupId, IdType, Result, RowIds, RowIdsBuilder};
 use pinrank_storage::{FileState, Storage};
 use roaring::RoaringBitmap;
 
@@ -28,18 +27,21 @@ pub(super) struct SegmentLoss {
     /// The live rows that no node can return whole. It may be empty.
     pub positions: RoaringBitmap,
     /// Their IDs, unless the segment itself is lost.
-    ids: Vec<i64>,
+    ids: RowIds,
     /// The lost files of its patches, if no search node has their values.
     pub patch_files: Vec<FileId>,
 }
 
 impl SegmentLoss {
-    pub fn describe_rows(mut self) -> Option<LostRows> {
-        self.ids.sort_unstable();
-        let min_id = self.ids.first().unwrap_or(&self.segment.min_id);
-        let id_range = vec![*min_id, *self.ids.last().unwrap_or(&self.segment.max_id)];
+    pub fn describe_rows(self, id_type: IdType) -> Option<LostRows> {
+        let ids = self.ids.sort_unique();
+        let id_range = match ids.len() {
+            0 if id_type == IdType::Integer => [self.segment.min_id, self.segment.max_id].into(),
+            0 => RowIds::default(),
+            id_count => ids.take([0, id_count - 1]),
+        };
         let (segment, row_count) = (self.segment.file.id.to_string(), self.positions.len());
-        (row_count > 0).then_some(LostRows { segment, row_count, ids: self.ids, id_range })
+        (row_count > 0).then_some(LostRows { segment, row_count, ids, id_range })
     }
 }
 
@@ -115,7 +117,7 @@ impl<'a> LossInspection<'a> {
             {
                 patch_files.clear();
             } else if is_segment_lost {
-                let (positions, ids, patch_files) = (live_positions, Vec::new(), Vec::new());
+                let (positions, ids, patch_files) = (live_positions, RowIds::default(), Vec::new());
                 return Ok(Some(SegmentLoss { segment, positions, ids, patch_files }));
             }
         }
@@ -131,7 +133,7 @@ impl<'a> LossInspection<'a> {
         let handles = handles.filter(|handle| handle.get_stored_part().length > 0);
         let packs = handles.map(|handle| (handle.pack, handle.group)).collect();
         let lost_packs = find_lost_files(storage, &self.damaged_groups, packs).await?;
-        let (mut ids, mut live_positions) = (Vec::new(), live_positions.iter());
+        let (mut ids, mut live_positions) = (RowIdsBuilder::default(), live_positions.iter());
         for batch in &batches {
             let mut has_lost_blob = vec![false; batch.num_rows()];
             for column in &batch.columns()[1..] {
@@ -139,9 +141,10 @@ impl<'a> LossInspection<'a> {
                     *is_lost |= handle.is_some_and(|handle| lost_packs.contains(&handle.pack));
                 }
             }
-            let rows =
-                batch.column(0).as_primitive::<Int64Type>().values().iter().zip(has_lost_blob);
-            for ((&id, has_lost_blob), position) in rows.zip(&mut live_positions) {
+            let batch_ids = RowIds::from_array(batch.column(0));
+            for ((id, has_lost_blob), position) in
+                batch_ids.iter().zip(has_lost_blob).zip(&mut live_positions)
+            {
                 if has_lost_blob || positions.contains(position) {
                     positions.insert(position);
                     ids.push(id);
@@ -149,7 +152,7 @@ impl<'a> LossInspection<'a> {
             }
         }
         let patch_files = patch_files.iter().map(|file| file.id).collect();
-        Ok(Some(SegmentLoss { segment, positions, ids, patch_files }))
+        Ok(Some(SegmentLoss { segment, positions, ids: ids.finish(), patch_files }))
     }
 
     /// Returns the ID and the blob columns, which no patch changes, of the rows at `positions`.

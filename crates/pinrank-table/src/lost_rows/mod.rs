@@ -47,7 +47,7 @@ impl TableWriter {
             LostRowList { version, row_count: 0, segments: vec![], next_page_token: None };
         let (mut losses, mut id_count) = (inspection.inspect_segments(), 0);
         while let Some(loss) = losses.try_next().await? {
-            let Some(rows) = loss.describe_rows() else { continue };
+            let Some(rows) = loss.describe_rows(pin.snapshot().schema.id_type()) else { continue };
             (id_count, page.row_count) =
                 (id_count + rows.ids.len(), page.row_count + rows.row_count);
             page.next_page_token = (id_count >= PAGE_ID_COUNT).then(|| rows.segment.clone());

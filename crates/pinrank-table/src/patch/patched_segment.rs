@@ -42,7 +42,7 @@ impl PatchedSegment {
             let (schema, segment) = (schema.clone(), self.segment.clone());
             let select = move || {
                 let ids = SegmentValues::get_file_ids(&schema, &batch)?.unwrap_or_default();
-                let id_rows = segment.id_index().join_ids(ids);
+                let id_rows = segment.id_index().join_ids(&ids);
                 SegmentValues::select(&schema, &batch, id_rows, segment.row_count())
             };
             self.values.insert(file.id, Arc::new(run_cpu_task(file.length, select).await?));

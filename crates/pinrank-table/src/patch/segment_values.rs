@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::Int64Type;
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::{Error, Result, RowIds, TableSchema};
 use roaring::RoaringBitmap;
 
 /// The values that a patch file has for the IDs of one segment. They depend on no version, so they
@@ -32,14 +31,14 @@ pub enum ValueIndex {
 
 impl SegmentValues {
     /// Returns the IDs of `file_values`, unless their one row applies to every ID.
-    pub fn get_file_ids<'a>(
-        schema: &TableSchema,
-        file_values: &'a RecordBatch,
-    ) -> Result<Option<&'a [i64]>> {
+    pub fn get_file_ids(schema: &TableSchema, file_values: &RecordBatch) -> Result<Option<RowIds>> {
         let Some(ids) = file_values.column_by_name(get_id_name(schema)) else { return Ok(None) };
-        (ids.as_primitive_opt::<Int64Type>().map(|ids| &ids.values()[..]))
-            .filter(|ids| ids.is_sorted_by(|left, right| left < right))
-            .ok_or_else(|| Error::data_corrupted("a patch's IDs are not ascending integers"))
+        (*ids.data_type() == schema.id_type().get_data_type())
+            .then(|| RowIds::from_array(ids))
+            .filter(RowIds::is_ascending)
+            .ok_or_else(|| {
+                Error::data_corrupted("a patch's IDs do not ascend, or have another type")
+            })
             .map(Some)
     }
 

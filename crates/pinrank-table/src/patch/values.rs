@@ -7,14 +7,13 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{sort_to_indices, take, take_record_batch};
-use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::ipc::{decode_batch, encode_batch};
-use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Result, RowIds, TableSchema};
 use pinrank_storage::{FileContentsBuilder, Storage, Upload};
 use serde::{Deserialize, Serialize};
 
@@ -234,7 +233,7 @@ pub(crate) fn select_values(
     schema: &TableSchema,
     values: &RecordBatch,
     columns: &[usize],
-    ids: impl Iterator<Item = i64>,
+    ids: &RowIds,
 ) -> Result<Vec<ArrayRef>> {
     let find_array = |column: usize| {
         let field = schema.stored_schema().fields().get(column)?;
@@ -242,12 +241,12 @@ pub(crate) fn select_values(
     };
     let indices = match find_array(schema.id_column()) {
         Some(keys) => {
-            let keys = keys.as_primitive::<Int64Type>().values();
-            let find_index = |id| match keys.binary_search(&id) {
-                Ok(index) => Ok(index as u32),
-                Err(_) => Err(Error::data_corrupted(format!("a patch has no values for ID {id}"))),
+            let keys = RowIds::from_array(keys);
+            let find_index = |id| match keys.find_index(id) {
+                Some(index) => Ok(index as u32),
+                None => Err(Error::data_corrupted(format!("a patch has no values for ID {id}"))),
             };
-            UInt32Array::from(ids.map(find_index).collect::<Result<Vec<_>>>()?)
+            UInt32Array::from(ids.iter().map(find_index).collect::<Result<Vec<_>>>()?)
         }
         None if values.num_rows() == 1 => UInt32Array::from(vec![0]),
         None => return Err(Error::data_corrupted("a patch has neither IDs nor a single row")),

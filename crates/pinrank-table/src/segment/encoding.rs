@@ -23,7 +23,7 @@ use parquet::file::reader::ChunkReader;
 use parquet::schema::types::ColumnPath;
 use pinrank_core::decoded_size::{count_decoded_bits, count_fitting_rows};
 use pinrank_core::row_size::{LIST_ITEM_BYTES, count_list_items};
-use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
+use pinrank_core::{Error, IdType, Result, TableSchema, advise_huge_pages, restore_struct_nulls};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
@@ -251,7 +251,7 @@ impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
         let (footer, builder) = decode_footer(file.clone())?;
         check_page_headers(&file, builder.metadata(), memory_bytes)?;
         let id_field = builder.schema().fields().get(footer.id_column);
-        if id_field.map(|field| field.data_type()) != Some(&DataType::Int64) {
+        if id_field.and_then(|field| IdType::from_data_type(field.data_type())).is_none() {
             return Err(Error::data_corrupted("the ID column has the wrong type"));
         }
         let indexes = footer.other_vector_columns.iter().chain([&footer.vector_column]);

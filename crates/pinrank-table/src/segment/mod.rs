@@ -14,13 +14,17 @@ mod shard;
 pub(crate) mod tests;
 mod vector_pages;
 
+use std::ops::Range;
+
 use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Int64Type, Schema};
 use bytes::Bytes;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::row_size::LIST_ITEM_BYTES;
-use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
+use pinrank_core::{
+    BlobHandle, Error, FileId, FileRef, IdType, Result, RowIdRef, RowIds, TableSchema,
+};
 use pinrank_storage::{Storage, Upload};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -62,9 +66,9 @@ pub struct SegmentRef {
     pub pack_list: Option<FileRef>,
     /// The number of rows, deleted ones included. At least 1.
     pub row_count: u32,
-    /// The smallest row ID.
+    /// The smallest row ID, or `i64::MIN` if the IDs are not integers.
     pub min_id: i64,
-    /// The largest row ID.
+    /// The largest row ID, or `i64::MAX` if the IDs are not integers.
     pub max_id: i64,
     /// The total length of the rows' blobs in packs, where a reference has only its record.
     pub blob_bytes: u64,
@@ -83,6 +87,15 @@ impl SegmentRef {
     /// Returns whether the segment may have values in columns that `schema` has dropped.
     pub fn has_dropped_values(&self, schema: &TableSchema) -> bool {
         usize::from(self.dropped_column_count) < schema.dropped_columns().len()
+    }
+
+    /// Returns the indexes of the `sorted_ids` that lie within the segment's bounds.
+    pub fn find_id_range(&self, sorted_ids: &RowIds) -> Range<usize> {
+        match sorted_ids.get_type() {
+            IdType::Integer => sorted_ids
+                .find_range(RowIdRef::Integer(self.min_id), RowIdRef::Integer(self.max_id)),
+            _ => 0..sorted_ids.len(),
+        }
     }
 }
 
@@ -104,7 +117,7 @@ impl Segment {
     pub fn decode(bytes: Bytes, segment: &SegmentRef) -> Result<Self> {
         let (footer, columns) = decode_segment(bytes, segment.memory_bytes)
             .map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))?;
-        let ids = columns[footer.id_column].as_primitive::<Int64Type>().values().clone();
+        let ids = RowIds::from_array(&columns[footer.id_column]);
         let components = columns[footer.vector_column].as_fixed_size_list().values();
         let vectors = components.as_primitive::<Float32Type>().values().clone();
         Ok(Self { columns, vectors, id_index: IdIndex::new(ids) })
@@ -116,12 +129,12 @@ impl Segment {
     }
 
     /// Returns [`Self::ids`] and [`Self::columns`].
-    pub fn into_parts(self) -> (ScalarBuffer<i64>, Vec<ArrayRef>) {
+    pub fn into_parts(self) -> (RowIds, Vec<ArrayRef>) {
         (self.ids().clone(), self.columns)
     }
 
     /// Returns the row IDs, by position.
-    pub fn ids(&self) -> &ScalarBuffer<i64> {
+    pub fn ids(&self) -> &RowIds {
         self.id_index.ids()
     }
 
@@ -169,7 +182,7 @@ impl Segment {
     }
 
     /// Returns the positions of the rows whose ID is in `sorted_ids`, deleted ones included.
-    pub fn find_ids(&self, sorted_ids: &[i64]) -> RoaringBitmap {
+    pub fn find_ids(&self, sorted_ids: &RowIds) -> RoaringBitmap {
         self.id_index.find_positions(sorted_ids)
     }
 
@@ -237,16 +250,20 @@ pub async fn write_segment(
 }
 
 fn compute_id_range(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(i64, i64)> {
-    let ids = batches.iter().flat_map(|batch| get_ids(schema, batch)).copied();
+    if schema.id_type() != IdType::Integer {
+        return Ok((i64::MIN, i64::MAX));
+    }
+    let arrays = batches.iter().map(|batch| batch.column(schema.id_column()));
+    let ids = arrays.flat_map(|array| array.as_primitive::<Int64Type>().values()).copied();
     ids.clone()
         .min()
         .zip(ids.max())
         .ok_or_else(|| Error::internal("a segment needs at least one row"))
 }
 
-/// Returns the row IDs of a batch that has all columns of `schema`.
-pub(crate) fn get_ids<'a>(schema: &TableSchema, batch: &'a RecordBatch) -> &'a [i64] {
-    batch.column(schema.id_column()).as_primitive::<Int64Type>().values()
+/// Returns the distinct `ids`, ascending.
+pub async fn sort_ids(ids: RowIds) -> Result<RowIds> {
+    run_cpu_task(ids.count_bytes() as u64, move || Ok(ids.sort_unique())).await
 }
 
 /// Returns the size of the values of `arrays`, without unused capacity.

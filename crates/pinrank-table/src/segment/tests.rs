@@ -84,8 +84,8 @@ async fn every_supported_type_round_trips() {
     let segment = Segment::load(&storage, &reference).await.unwrap();
     assert_eq!(segment.get_rows(&schema), rows);
     assert_eq!(segment.vectors()[3..6], [-7.0, 0.5, -1.0]);
-    assert_eq!(segment.find_ids(&[-7, 5, 10]), [1, 2].into());
-    assert_eq!(segment.find_ids(&Vec::from_iter(0..10)), [0, 3].into());
+    assert_eq!(segment.find_ids(&[-7, 5, 10].into()), [1, 2].into());
+    assert_eq!(segment.find_ids(&(0..10).collect()), [0, 3].into());
 
     let extended = schema.add_columns(&[Field::new("added", DataType::Utf8, true)]).unwrap();
     assert_eq!(segment.get_rows(&extended), rows);

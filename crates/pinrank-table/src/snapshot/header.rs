@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pinrank_core::{Result, TableId, TableSchema};
+use pinrank_core::{IdType, Result, TableId, TableSchema};
 
 use super::Snapshot;
 use super::loader::Load;
@@ -18,6 +18,16 @@ pub(crate) struct PinnedHeader {
 }
 
 impl Tables {
+    /// Returns the ID of `table` and the type of its row IDs, which no write changes. It needs no I/O
+    /// for a table that is open and selected by ID.
+    pub(crate) async fn read_id_type(&self, table: TableSelector<'_>) -> Result<(TableId, IdType)> {
+        if let Some(head) = table.table_id.and_then(|table_id| self.find_cached_head(table_id)) {
+            return Ok((head.id.table_id, head.schema.id_type()));
+        }
+        let header = Box::pin(self.pin_header(table)).await?;
+        Ok((header.table_id, header.schema.id_type()))
+    }
+
     /// Pins the newest version of `table`. A worker does not start to follow the table for that.
     pub(crate) async fn pin_header(&self, table: TableSelector<'_>) -> Result<PinnedHeader> {
         let (head, registration) = self.register_head(table.name).await?;

@@ -1,11 +1,10 @@
 //! The bars of a dropped table outlive its collection, and no unreadable file loses them.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use pinrank_catalog::{Catalog, FormatLevel};
-use pinrank_core::{ErrorCode, Result, TableId};
+use pinrank_core::{ErrorCode, Result, RowIds, TableId};
 use pinrank_storage::LiveFiles;
 
 use super::fixture::*;
@@ -33,8 +32,8 @@ async fn change_blocklist(cluster: &Cluster, ids: Range<i64>, is_barred: bool) -
 async fn read_kept_ids(node: &Tables, id: TableId) -> Result<(Vec<i64>, Option<Option<u64>>)> {
     let read_ids = |dropped: DroppedBlocklist| async move {
         let records = dropped.blocklist.list_records_since(1).await?;
-        let ids = BTreeSet::from_iter(records.iter().map(|record| record.id));
-        Ok((Vec::from_iter(ids), dropped.gap.map(|gap| gap.last_version)))
+        let ids = RowIds::from_iter(records.iter().map(|record| &record.id));
+        Ok((ids.sort_unique().to_integers(), dropped.gap.map(|gap| gap.last_version)))
     };
     node.read_dropped_blocklist(TABLE, id, read_ids).await
 }

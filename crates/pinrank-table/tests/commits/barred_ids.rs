@@ -1,7 +1,7 @@
 //! `take_down`, and the writes that must not undo it.
 
 use futures::{SinkExt, StreamExt};
-use pinrank_core::ErrorCode;
+use pinrank_core::{ErrorCode, RowId};
 use pinrank_table::{BlocklistRecord, DroppedBlocklist};
 
 use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
@@ -44,7 +44,11 @@ async fn no_write_brings_back_a_barred_id_until_it_is_lifted() {
         let acknowledgment =
             cluster.add_node(0).await.commit(Write::Upsert(create_rows(0..1002, 0))).await;
         assert!(
-            acknowledgment.barred_ids.into_iter().eq([1, 2].into_iter().chain(other_ids.take(2)))
+            acknowledgment
+                .barred_ids
+                .to_integers()
+                .into_iter()
+                .eq([1, 2].into_iter().chain(other_ids.take(2)))
         );
     }
 }
@@ -120,14 +124,14 @@ async fn bar_files_and_later_changes_outlive_their_table() {
         let found_count = blocklist.find_records([0, 1, 2].into()).await?.len();
         let summary = (gap.is_none(), blocklist.count_ids().await?, found_count);
         let records = blocklist.read_page(&mut BlocklistRecord::select_all(), usize::MAX).await?;
-        Ok((summary, Vec::from_iter(records.iter().map(|record| record.id))))
+        Ok((summary, Vec::from_iter(records.iter().map(|record| record.id.clone()))))
     };
     for _ in 0..2 {
         let tables = cluster.add_node(0).await.tables;
         let (summary, ids) =
             tables.read_dropped_blocklist(TABLE, table_id, read_ids).await.unwrap();
         assert_eq!(summary, (true, 16_999, 2));
-        assert!(ids.into_iter().eq([0].into_iter().chain(2..17_000)));
+        assert!(ids.into_iter().eq([0].into_iter().chain(2..17_000).map(RowId::from)));
         tables.collect_dropped_tables().await.unwrap();
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }

@@ -11,9 +11,9 @@ use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
 use pinrank_catalog::{FaultConfig, Membership, NodeInfo, Roles, Transaction};
-use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, NodeId, Result};
+use pinrank_core::{Error, FileId, NodeId, Result, RowIds};
 use pinrank_rpc::testing::bind_loopback;
+use pinrank_table::RowCondition;
 use pinrank_table::{
     LogEntry, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter, WriterContext,
 };
@@ -129,16 +129,16 @@ impl RowSource for AddressMap {
         &self,
         _: &Snapshot,
         _: &[FileId],
-        ids: &[i64],
-    ) -> Result<Vec<(i64, RowAddress)>> {
-        Ok(ids.iter().map(|&id| (id, self.0[&id])).collect())
+        ids: &RowIds,
+    ) -> Result<Vec<(usize, RowAddress)>> {
+        Ok(ids.to_integers().iter().map(|id| self.0[id]).enumerate().collect())
     }
 
     async fn find_rows(
         &self,
         _: &Snapshot,
         _: &[SegmentRef],
-        _: &RowSelector,
+        _: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         Err(Error::internal("a takedown evaluates no predicate"))
     }
@@ -147,7 +147,7 @@ impl RowSource for AddressMap {
         &self,
         _: &Snapshot,
         _: &[SegmentRef],
-        _: &[i64],
+        _: &RowIds,
     ) -> Result<Vec<RoaringBitmap>> {
         Err(Error::internal("a takedown looks for no deleted row"))
     }

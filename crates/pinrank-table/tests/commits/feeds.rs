@@ -18,7 +18,7 @@ async fn a_merge_of_narrow_columns_adds_no_segment_and_reads_only_the_first_row(
     let write = Write::MergeLabels((1000..300_000).map(|id| (id, id)).collect());
     let acknowledgment = node.try_commit(&write, Some("feed")).await.unwrap();
     assert_eq!((acknowledgment.row_count, acknowledgment.absent_count), (1000, 298_000));
-    assert!(acknowledgment.absent_ids.iter().copied().eq((2000..).take(MAX_LISTED_IDS)));
+    assert!(acknowledgment.absent_ids.to_integers().into_iter().eq((2000..).take(MAX_LISTED_IDS)));
     assert_eq!(node.try_commit(&write, Some("feed")).await, Ok(acknowledgment));
     assert_eq!(cluster.get_head().await.list_segments(), segments);
     assert_eq!(node.source.taken_row_count.load(std::sync::atomic::Ordering::Relaxed), 1);

@@ -17,16 +17,17 @@ use pinrank_catalog::{
 };
 use pinrank_core::api::{
     Acknowledgment, AddColumns, ColumnDefinition, Delete, Erase, ErasureState, LiftTakedown,
-    RestoreVersion, Retention, RowSelector, TakeDown, Update, WriteRows,
+    RestoreVersion, Retention, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{
-    BlobHandle, Error, ErrorCode, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
+    BlobHandle, Error, ErrorCode, FileId, FileRef, Metric, NodeId, Result, RowIds, TableId,
+    TableSchema,
 };
 use pinrank_rpc::{Router, RpcClient, Secret};
 use pinrank_storage::{LiveFiles, Storage};
 use pinrank_table::{
-    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter,
-    Tables, WriterContext,
+    LocalRowSource, Preloader, Readiness, RowAddress, RowCondition, RowSource, SegmentRef,
+    Snapshot, TableWriter, Tables, WriterContext,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -261,7 +262,7 @@ impl Node {
     /// Erases `ids`, without any other maintenance. This node must coordinate the table.
     pub async fn erase_rows(&self, ids: &[i64]) {
         let (table, ids, reason) = (TABLE.to_owned(), ids.to_vec(), String::new());
-        let erasure = Erase { table, ids, reason, request_id: None };
+        let erasure = Erase { table, ids: ids.into(), reason, request_id: None };
         let erasure_id = self.writer.start_erasure(erasure, None).await.unwrap().erasure_id;
         let wait_until_finished = async {
             let mut status = None;
@@ -317,7 +318,7 @@ impl Node {
                 (split_selector(selector), [(column.to_owned(), value)].into_iter().collect());
             Update {
                 table: table.clone(),
-                ids,
+                ids: ids.map(RowIds::from),
                 filter,
                 values,
                 request_id: request_id.clone(),
@@ -350,7 +351,7 @@ impl Node {
                 writer
                     .delete(Delete {
                         table,
-                        ids,
+                        ids: ids.map(RowIds::from),
                         filter,
                         request_id,
                         base_version,
@@ -363,7 +364,7 @@ impl Node {
                 writer
                     .take_down(TakeDown {
                         table,
-                        ids: ids.clone(),
+                        ids: ids.clone().into(),
                         reason: "court order".to_owned(),
                         request_id,
                         base_version,
@@ -373,7 +374,10 @@ impl Node {
             }
             Write::LiftTakedown(ids) => {
                 writer
-                    .lift_takedown(LiftTakedown { table, ids: ids.clone(), request_id }, table_id)
+                    .lift_takedown(
+                        LiftTakedown { table, ids: ids.clone().into(), request_id },
+                        table_id,
+                    )
                     .await
             }
             &Write::Restore(version) => {
@@ -507,7 +511,7 @@ impl RowSource for InstrumentedSource {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         self.record_call(&self.searched_segment_count, segments.len()).await?;
         self.delay_bulk_call().await;
@@ -518,7 +522,7 @@ impl RowSource for InstrumentedSource {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<Vec<RoaringBitmap>> {
         self.record_call(&self.searched_segment_count, segments.len()).await?;
         self.inner.find_stored_rows(snapshot, segments, ids).await
@@ -528,8 +532,8 @@ impl RowSource for InstrumentedSource {
         &self,
         snapshot: &Snapshot,
         excluded: &[FileId],
-        ids: &[i64],
-    ) -> Result<Vec<(i64, RowAddress)>> {
+        ids: &RowIds,
+    ) -> Result<Vec<(usize, RowAddress)>> {
         self.record_call(&self.searched_segment_count, snapshot.segments.len() - excluded.len())
             .await?;
         self.inner.find_ids(snapshot, excluded, ids).await

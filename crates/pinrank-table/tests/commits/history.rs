@@ -23,7 +23,7 @@ pub async fn check_feed(cluster: &Cluster, versions: &BTreeMap<u64, Rows>) {
     for version in 1..=page.to_version {
         let expected = get_rows_at(versions, version);
         while let Some(group) = groups.next_if(|group| group.version == version) {
-            for id in group.ids {
+            for id in group.ids.to_integers() {
                 let had_row = match group.change_type {
                     ChangeType::Insert | ChangeType::Update => rows.insert(id, expected.get(&id)),
                     _ => rows.remove(&id),

@@ -64,7 +64,9 @@ async fn each_segment_gets_one_patch_with_its_own_file() {
         assert_eq!(acknowledgment.row_count, 1500);
         assert_eq!(acknowledgment.absent_count, FEED_ID_COUNT as u64 - 1500);
         let absent_ids = (0..).step_by(2).filter(|id| !rows.contains_key(id));
-        assert!(acknowledgment.absent_ids.into_iter().eq(absent_ids.take(MAX_LISTED_IDS)));
+        assert!(
+            acknowledgment.absent_ids.to_integers().into_iter().eq(absent_ids.take(MAX_LISTED_IDS))
+        );
         // One lookup for each chunk of the sorted IDs that a segment can have, and one comparison.
         assert_eq!(node.source.call_count.load(Ordering::Relaxed), 3 + 1);
         apply_feed(&mut rows, 1);
@@ -104,9 +106,9 @@ async fn rows_that_move_before_the_commit_get_their_values() {
             node.writer.compact(TABLE, true).await.unwrap();
         }
         let acknowledgment = merge.await;
-        assert_eq!((acknowledgment.row_count, acknowledgment.barred_ids), (1499, vec![2, 8]));
+        assert_eq!((acknowledgment.row_count, acknowledgment.barred_ids), (1499, [2, 8].into()));
         assert_eq!(acknowledgment.absent_count, FEED_ID_COUNT as u64 - 1501);
-        assert_eq!(acknowledgment.absent_ids[..2], [4, 10]);
+        assert_eq!(acknowledgment.absent_ids.slice(..2), [4, 10]);
         apply_feed(&mut rows, 1);
         assert_eq!(cluster.read_head_rows().await, rows);
         cluster.collect_old_versions().await;

@@ -16,7 +16,7 @@ async fn assert_no_late_file(cluster: &Cluster, node: &Node, write: impl Future)
     node.faults.set_partitioned(true);
     let (coordinator, _router) = cluster.add_coordinator(0).await;
     let (table, reason) = (TABLE.to_owned(), String::new());
-    let erasure = Erase { table, ids: vec![1], reason, request_id: None };
+    let erasure = Erase { table, ids: vec![1].into(), reason, request_id: None };
     coordinator.writer.start_erasure(erasure, None).await.unwrap();
     timeout(Duration::from_secs(600), coordinator.writer.run_maintenance()).await.unwrap_err();
     assert_eq!(cluster.tables.list_erasures(TABLE).await.unwrap()[0].state, ErasureState::Finished);

@@ -174,9 +174,9 @@ pub fn replay_history(mut history: Vec<(Acknowledgment, Write)>) -> BTreeMap<u64
         let expected = Acknowledgment {
             row_count,
             absent_count,
-            absent_ids,
+            absent_ids: absent_ids.into(),
             barred_count,
-            barred_ids,
+            barred_ids: barred_ids.into(),
             ..actual
         };
         assert_eq!(actual, expected, "{write:?}");

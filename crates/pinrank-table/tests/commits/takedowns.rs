@@ -74,7 +74,7 @@ async fn an_update_that_spans_a_purge_does_not_keep_the_old_key() {
 
     let (coordinator, _router) = cluster.add_coordinator(0).await;
     let (table, reason) = (TABLE.to_owned(), "court order".to_owned());
-    let erase = Erase { table, ids: vec![1], reason, request_id: None };
+    let erase = Erase { table, ids: vec![1].into(), reason, request_id: None };
     let erasure_id = coordinator.writer.start_erasure(erase, None).await.unwrap().erasure_id;
     let wait_for_state = async |state| {
         while cluster.tables.describe_erasure(TABLE, &erasure_id).await.unwrap().state != state {

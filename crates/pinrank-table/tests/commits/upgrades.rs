@@ -17,7 +17,7 @@ use crate::model::{Selector, Write};
 
 fn create_erasure(id: i64, request_id: &str) -> Erase {
     let (table, reason) = (TABLE.to_owned(), "court order".to_owned());
-    Erase { table, ids: vec![id], reason, request_id: Some(request_id.to_owned()) }
+    Erase { table, ids: vec![id].into(), reason, request_id: Some(request_id.to_owned()) }
 }
 
 /// Stores what `erase` stored under log format version 2: a plain takedown, and the erasure's record.

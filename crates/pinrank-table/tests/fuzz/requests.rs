@@ -139,7 +139,7 @@ fn long_lists_are_refused_before_they_fill_the_memory() {
     let is_json_read: fn(&[u8]) -> bool = |input| parse_json::<ReadRequest>("", input).is_ok();
     let is_update: fn(&[u8]) -> bool = |input| parse_json::<Update>("", input).is_ok();
     let is_read: fn(&[u8]) -> bool = |input| decode_message::<ReadRequest>(input).is_ok();
-    let (vectors, ids) = (Some(vec![Vec::new(); LENGTH]), Some(vec![0; LENGTH]));
+    let (vectors, ids) = (Some(vec![Vec::new(); LENGTH]), Some(vec![0; LENGTH].into()));
     let cases = [
         (is_json_read, format_json(r#""vectors":"#, "[]", "")),
         (is_json_read, format_json(r#""columns":"#, r#""""#, "")),

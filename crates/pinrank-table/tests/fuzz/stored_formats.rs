@@ -54,7 +54,7 @@ fn fuzz_segments() {
         let reference =
             SegmentRef { file, row_count: 2, memory_bytes: 1000, ..create_reference(0) };
         read_pack_list(storage, &reference).await?;
-        Ok(Segment::load(storage, &reference).await?.find_ids(&[1]))
+        Ok(Segment::load(storage, &reference).await?.find_ids(&[1].into()))
     });
 }
 
@@ -87,7 +87,7 @@ fn create_history() -> (Snapshot, [LogEntry; 2]) {
             added: vec![patch, encrypted_patch],
         }],
         blocklist_edits: vec![
-            BlocklistEdit::Append(BlocklistChange { ids: vec![3, 9], entry }.into()),
+            BlocklistEdit::Append(BlocklistChange { ids: vec![3, 9].into(), entry }.into()),
             BlocklistEdit::MarkErasure { version: 1 },
         ],
         value_key: Some(second.file),

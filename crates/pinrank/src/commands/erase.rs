@@ -9,8 +9,8 @@ use pinrank_core::api::{DescribeErasure, Erase, ErasureState, ErasureStatus, Lis
 use tokio::time::sleep;
 
 use super::connection::CommonOptions;
+use super::ids::IdOptions;
 use super::output::{print_message, print_result};
-use super::write::IdOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -57,8 +57,9 @@ pub struct WaitOptions {
 impl EraseCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let Self { table, ids, reason, request_id, wait } = self;
-        let action = Erase { table, ids: ids.load_ids()?.unwrap_or_default(), reason, request_id };
         let client = options.connect().await?;
+        let ids = ids.load_ids(&client, &table).await?.unwrap_or_default();
+        let action = Erase { table, ids, reason, request_id };
         wait.report_erasure(&client, client.call_action(&action).await?, options).await
     }
 }

@@ -12,8 +12,8 @@ use pinrank_core::api::{CURSOR_COLUMN, ReadChanges, parse_time};
 use serde_json::json;
 
 use super::connection::CommonOptions;
+use super::ids::IdOptions;
 use super::output::{print_batches, print_message, print_result};
-use super::write::IdOptions;
 
 #[derive(Args)]
 pub struct HistoryCommand {
@@ -78,8 +78,9 @@ impl ChangesCommand {
 
 impl HistoryCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.id_options.load_ids()?;
-        let table = Table::new(options.connect().await?, &self.table);
+        let client = options.connect().await?;
+        let ids = self.id_options.load_ids(&client, &self.table).await?;
+        let table = Table::new(client, &self.table);
         let (mut pages, mut first_version) = (pin!(table.stream_history(ids, self.since)), 1);
         while let Some(page) = pages.try_next().await? {
             first_version = page.first_version;

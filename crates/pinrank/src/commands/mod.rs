@@ -6,6 +6,7 @@ mod display;
 mod erase;
 mod export;
 mod history;
+mod ids;
 mod import;
 mod input;
 mod lost_rows;

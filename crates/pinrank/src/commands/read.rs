@@ -1,14 +1,16 @@
 //! `pinrank search`, `get` and `scan`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
+use pinrank_client::Client;
 use pinrank_core::LeaseId;
 use pinrank_core::api::ReadRequest;
 use serde_json::json;
 
 use super::connection::CommonOptions;
+use super::ids::IdOptions;
 use super::input::read_query_vectors;
 use super::output::{print_result, print_rows};
 
@@ -26,7 +28,7 @@ pub struct SearchCommand {
         value_delimiter = ',',
         allow_hyphen_values = true
     )]
-    vector_ids: Option<Vec<i64>>,
+    vector_ids: Option<Vec<String>>,
     /// Query with the rows of a .npy matrix, or of a file with one JSON array on each line
     #[arg(long, group = "query", value_name = "FILE")]
     vectors_file: Option<PathBuf>,
@@ -51,7 +53,7 @@ pub struct GetCommand {
         allow_negative_numbers = true,
         required_unless_present = "ids_file"
     )]
-    ids: Vec<i64>,
+    ids: Vec<String>,
     /// A file with one ID on each line
     #[arg(long, value_name = "FILE", conflicts_with = "ids")]
     ids_file: Option<PathBuf>,
@@ -113,21 +115,26 @@ impl SearchCommand {
             }
             None => self.vector.map(|vectors| vectors.into_iter().map(Vec::from).collect()),
         };
+        let (client, id_options) =
+            (options.connect().await?, IdOptions { ids: self.vector_ids, ids_file: None });
+        let vector_ids = id_options.load_ids(&client, &self.read.table).await?;
         let request = ReadRequest {
             vectors,
-            vector_ids: self.vector_ids,
+            vector_ids,
             k: Some(self.k),
             min_score: self.min_score,
             ..self.read.into()
         };
-        run_read(request, options).await
+        run_read(&client, request, options).await
     }
 }
 
 impl GetCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.ids_file.as_deref().map_or(Ok(self.ids), read_ids)?;
-        run_read(ReadRequest { ids: Some(ids), ..self.read.into() }, options).await
+        let id_options = IdOptions { ids: Some(self.ids), ids_file: self.ids_file };
+        let client = options.connect().await?;
+        let ids = id_options.load_ids(&client, &self.read.table).await?;
+        run_read(&client, ReadRequest { ids, ..self.read.into() }, options).await
     }
 }
 
@@ -135,7 +142,7 @@ impl ScanCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let request = ReadRequest { scan: true, ..self.read.into() };
         if !self.count {
-            return run_read(request, options).await;
+            return run_read(&options.connect().await?, request, options).await;
         }
         let request = ReadRequest { limit: Some(0), ..request };
         let row_count = options.connect().await?.read_rows(request).await?.row_counts()[0];
@@ -181,25 +188,12 @@ impl From<ReadOptions> for ReadRequest {
     }
 }
 
-async fn run_read(request: ReadRequest, options: &CommonOptions) -> Result<()> {
-    print_rows(options.connect().await?.read_rows(request).await?, options.is_json).await
+async fn run_read(client: &Client, request: ReadRequest, options: &CommonOptions) -> Result<()> {
+    print_rows(client.read_rows(request).await?, options.is_json).await
 }
 
 /// Components are rounded through `f64`, like those of a JSON request.
 fn parse_vector(text: &str) -> Result<Box<[f32]>> {
     let components = text.trim().trim_start_matches('[').trim_end_matches(']').split(',');
     components.map(|component| Ok(component.trim().parse::<f64>()? as f32)).collect()
-}
-
-/// Reads a file with one ID on each line. Blank lines are skipped.
-pub(super) fn read_ids(path: &Path) -> Result<Vec<i64>> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
-    let parse_id = |(number, line): (usize, &str)| {
-        line.parse().with_context(|| {
-            format!("{}: line {number}: '{line:.64}' is not an ID", path.display())
-        })
-    };
-    lines.filter(|(_, line)| !line.is_empty()).map(parse_id).collect()
 }

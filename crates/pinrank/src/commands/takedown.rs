@@ -3,12 +3,13 @@
 use anyhow::Result;
 use clap::Args;
 use pinrank_client::Table;
-use pinrank_core::TableId;
 use pinrank_core::api::{LiftTakedown, TakeDown};
+use pinrank_core::{IdType, TableId};
 
 use super::connection::CommonOptions;
+use super::ids::IdOptions;
 use super::output::print_result;
-use super::write::{IdOptions, WriteConditions};
+use super::write::WriteConditions;
 
 #[derive(Args)]
 #[command(mut_group("id_list", |group| group.required(true)))]
@@ -52,27 +53,36 @@ impl TakeDownCommand {
             reason,
             conditions: WriteConditions { request_id, base_version, table_id },
         } = self;
-        let ids = id_options.load_ids()?.unwrap_or_default();
-        options
-            .run_action(TakeDown { table, ids, reason, request_id, base_version, table_id })
-            .await
+        let client = options.connect().await?;
+        let ids = id_options.load_ids(&client, &table).await?.unwrap_or_default();
+        let action = TakeDown { table, ids, reason, request_id, base_version, table_id };
+        print_result(&client.call_action(&action).await?, options.is_json)
     }
 }
 
 impl LiftTakedownCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.id_options.load_ids()?.unwrap_or_default();
-        options.run_action(LiftTakedown { table: self.table, ids, request_id: None }).await
+        let client = options.connect().await?;
+        let ids = self.id_options.load_ids(&client, &self.table).await?.unwrap_or_default();
+        let action = LiftTakedown { table: self.table, ids, request_id: None };
+        print_result(&client.call_action(&action).await?, options.is_json)
     }
 }
 
 impl ListTakedownsCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.id_options.load_ids()?;
-        let table = Table::new(options.connect().await?, &self.table);
+        let client = options.connect().await?;
+        let table = Table::new(client.clone(), &self.table);
         let list = match self.dropped_table_id {
-            Some(table_id) => table.list_dropped_takedowns(table_id, ids).await?,
-            None => table.list_takedowns(ids).await?,
+            // The coordinator converts them to the type of its bars.
+            Some(table_id) => {
+                table
+                    .list_dropped_takedowns(table_id, self.id_options.parse_ids(IdType::String)?)
+                    .await?
+            }
+            None => {
+                table.list_takedowns(self.id_options.load_ids(&client, &self.table).await?).await?
+            }
         };
         print_result(&list, options.is_json)
     }

@@ -1,7 +1,5 @@
 //! `pinrank delete` and `update`.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, ensure};
 use arrow::datatypes::DataType;
 use clap::{ArgGroup, Args};
@@ -11,9 +9,9 @@ use pinrank_core::{TableId, parse_exact_json};
 use serde_json::{Map, Value, json};
 
 use super::connection::CommonOptions;
+use super::ids::IdOptions;
 use super::output::print_result;
 use super::parse_pair;
-use super::read::read_ids;
 
 #[derive(Args)]
 pub struct DeleteCommand {
@@ -52,17 +50,6 @@ struct WriteOptions {
 }
 
 #[derive(Args)]
-#[group(id = "id_list", multiple = false)]
-pub(super) struct IdOptions {
-    /// Select rows by ID
-    #[arg(long, value_name = "ID,...", value_delimiter = ',', allow_hyphen_values = true)]
-    ids: Option<Vec<i64>>,
-    /// Select rows by the IDs in a file, one on each line
-    #[arg(long, value_name = "FILE")]
-    ids_file: Option<PathBuf>,
-}
-
-#[derive(Args)]
 pub struct WriteConditions {
     /// Makes a repeat within an hour return the first result and change nothing
     #[arg(long, value_name = "TEXT")]
@@ -78,19 +65,20 @@ pub struct WriteConditions {
 impl DeleteCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
-        let (ids, WriteConditions { request_id, base_version, table_id }) =
-            (id_options.load_ids()?, conditions);
+        let WriteConditions { request_id, base_version, table_id } = conditions;
+        let client = options.connect().await?;
+        let ids = id_options.load_ids(&client, &table).await?;
         let action = Delete { table, ids, filter, request_id, base_version, table_id, dry_run };
-        print_acknowledgment(options.connect().await?.call_action(&action).await?, dry_run, options)
+        print_acknowledgment(client.call_action(&action).await?, dry_run, options)
     }
 }
 
 impl UpdateCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
-        let (ids, WriteConditions { request_id, base_version, table_id }) =
-            (id_options.load_ids()?, conditions);
+        let WriteConditions { request_id, base_version, table_id } = conditions;
         let client = options.connect().await?;
+        let ids = id_options.load_ids(&client, &table).await?;
         let schema = Table::new(client.clone(), &table).get_schema().await?;
         let mut values = Map::from_iter(self.set_null.into_iter().map(|name| (name, Value::Null)));
         for (name, text) in self.set {
@@ -109,12 +97,6 @@ impl UpdateCommand {
         let action =
             Update { table, ids, filter, values, request_id, base_version, table_id, dry_run };
         print_acknowledgment(client.call_action(&action).await?, dry_run, options)
-    }
-}
-
-impl IdOptions {
-    pub fn load_ids(self) -> Result<Option<Vec<i64>>> {
-        Ok(self.ids_file.as_deref().map(read_ids).transpose()?.or(self.ids))
     }
 }
 

@@ -87,10 +87,9 @@ async fn export_with_a_missing_file_is_refused() {
 fn list_takedowns(shell: &Shell, table: &str) -> Vec<(String, Vec<i64>)> {
     let list = shell.read_result(&format!("list-takedowns {table}"));
     let list: pinrank_core::api::TakedownList = serde_json::from_value(list).unwrap();
-    let pairs = list
-        .takedowns
-        .into_iter()
-        .flat_map(|takedown| takedown.ids.into_iter().map(move |id| (takedown.reason.clone(), id)));
+    let pairs = list.takedowns.into_iter().flat_map(|takedown| {
+        takedown.ids.to_integers().into_iter().map(move |id| (takedown.reason.clone(), id))
+    });
     pairs.sorted().into_group_map().into_iter().sorted().collect()
 }
 

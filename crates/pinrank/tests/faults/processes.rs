@@ -75,7 +75,7 @@ async fn commits_leases_and_request_ids_survive_killing_every_process() -> Resul
 fn create_large_search(client: &Client, table: &Table) -> Query {
     let client = client
         .with_stream_options(StreamOptions { buffer_bytes: 4 << 20, ..StreamOptions::default() });
-    Table::new(client, table.name()).search_by_ids((500..520).collect(), 1000).columns(["*"])
+    Table::new(client, table.name()).search_by_ids(Vec::from_iter(500..520), 1000).columns(["*"])
 }
 
 /// Moves the present version out of retention, and rewrites every file that it uses.

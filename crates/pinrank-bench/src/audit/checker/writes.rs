@@ -6,7 +6,7 @@ use pinrank_client::api::Acknowledgment;
 
 use super::Checker;
 use super::Guarantee::{ConditionalWrite, Serializability, WriteOutcome};
-use crate::audit::model::{Effect, Model, Mutation};
+use crate::audit::model::{Model, Mutation};
 use crate::audit::operation::{Call, Operation};
 
 pub(super) struct Commit<'a> {
@@ -155,7 +155,10 @@ impl<'a> Checker<'a> {
             (model.apply_mutation(request_id, mutation), commit.proves_change())
         };
         let Acknowledgment { row_count, absent_ids, barred_ids, .. } = acknowledgment.clone();
-        if effect != (Effect { row_count, absent_ids, barred_ids }) {
+        if effect.row_count != row_count
+            || absent_ids != effect.absent_ids
+            || barred_ids != effect.barred_ids
+        {
             let message =
                 format!("request {request_id} has {effect:?}, but returned {acknowledgment:?}");
             self.report_violation(Serializability, first_attempt, message);

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::buffer::ScalarBuffer;
-use pinrank_core::{Error, Result, TableSchema, VectorColumn, compute_checksum, extend_checksum};
+use pinrank_core::{
+    Error, Result, RowIds, TableSchema, VectorColumn, compute_checksum, extend_checksum,
+};
 use pinrank_index::{SegmentIndex, VectorSource};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +51,7 @@ pub(crate) fn read_index_file(
     schema: &TableSchema,
     column: VectorColumn,
     vectors: VectorSource,
-    ids: ScalarBuffer<i64>,
+    ids: RowIds,
 ) -> Option<SegmentIndex> {
     files.read_file(FileKind::Index, schema, |file, _, extents: Vec<Extent>| {
         let index = (extents.iter().position(|extent| extent.column == column))

@@ -7,16 +7,19 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchReader};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchReader};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
-use arrow::datatypes::{Field, Float32Type, Int64Type, Schema};
+use arrow::datatypes::{Field, Float32Type, Schema};
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use pinrank_client::{find_batch_end, measure_array};
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::row_size::count_list_items;
-use pinrank_core::{Error, Result, TableSchema, advise_huge_pages, create_vector_array};
+use pinrank_core::{
+    Error, Result, RowIds, RowIdsBuilder, TableSchema, advise_huge_pages, create_vector_array,
+    positional_ids,
+};
 use pinrank_index::VectorReader;
 use pinrank_table::{BlockFile, ConversionMemory, SegmentDecoder, SegmentRef};
 use serde::{Deserialize, Serialize};
@@ -40,7 +43,8 @@ struct Trailer {
     record_types: Bytes,
     /// The size in memory of each of the segment's columns.
     column_sizes: Vec<usize>,
-    ids: Vec<i64>,
+    #[serde(with = "positional_ids")]
+    ids: RowIds,
     /// The start of each row's record after the vectors, and then their end.
     record_offsets: Vec<u32>,
     vector_layouts: Vec<VectorLayout>,
@@ -56,7 +60,7 @@ pub(crate) struct RowFile {
     /// As in [`Trailer`].
     record_types: Bytes,
     converter: RowConverter,
-    ids: ScalarBuffer<i64>,
+    ids: RowIds,
     column_sizes: Vec<usize>,
     record_offsets: Vec<u32>,
 }
@@ -84,7 +88,7 @@ impl RowFile {
             let types = create_record_types(&record_columns);
             let record_offsets =
                 write_rows(writer, files, &create_converter(&types)?, &record_columns)?;
-            let ids = columns[schema.id_column()].as_primitive::<Int64Type>().values().to_vec();
+            let ids = RowIds::from_array(&columns[schema.id_column()]);
             Ok(Trailer {
                 record_types: encode_batch(&types)?,
                 column_sizes,
@@ -128,15 +132,16 @@ impl RowFile {
                 (create_converter(&types)?, vec![0; types.num_columns()]);
             let id_column = schema.id_column()
                 - stored_vectors.partition_point(|stored| stored.column < schema.id_column());
-            let (mut ids, mut record_offsets) = (Vec::new(), vec![0]);
+            let (mut ids, mut record_offsets) = (RowIdsBuilder::default(), vec![0]);
             for batch in batches {
                 let batch = batch.map_err(Error::data_corrupted)?;
                 append_rows(writer, files, &converter, batch.columns(), &mut record_offsets)?;
-                ids.extend_from_slice(batch.column(id_column).as_primitive::<Int64Type>().values());
+                ids.append(&RowIds::from_array(batch.column(id_column)));
                 for (size, array) in column_sizes.iter_mut().zip(batch.columns()) {
                     *size += array.to_data().get_slice_memory_size()?;
                 }
             }
+            let ids = ids.finish();
             for stored in stored_vectors {
                 column_sizes.insert(stored.column, ids.len() * 4 * stored.dimension);
             }
@@ -153,15 +158,20 @@ impl RowFile {
     /// Returns `None` if the file is missing or unusable.
     pub fn open(files: &Arc<SegmentFiles>, schema: &Arc<TableSchema>) -> Option<Self> {
         files.read_file(FileKind::Rows, schema, |file, _, trailer: Trailer| {
-            let Trailer { record_types, column_sizes, mut ids, mut record_offsets, vector_layouts } = trailer;
-            ids.shrink_to_fit();
+            let Trailer { record_types, column_sizes, ids, mut record_offsets, vector_layouts } =
+                trailer;
             record_offsets.shrink_to_fit();
             let records = Arc::new(RecordReader::new(file, files.clone(), Some(FileKind::Rows)));
- let (vector_columns, record_start) = VectorRecords::open_all(&records, vector_layouts, ids.len());
- Ok(Self { records, id_column: schema.id_column(), vector_columns, record_start,
+            let (vector_columns, record_start) =
+                VectorRecords::open_all(&records, vector_layouts, ids.len());
+            Ok(Self {
+                records,
+                id_column: schema.id_column(),
+                vector_columns,
+                record_start,
                 converter: create_converter(&decode_batch(record_types.clone())?)?,
                 record_types,
-                ids: ids.into(),
+                ids,
                 column_sizes,
                 record_offsets,
             })
@@ -169,12 +179,16 @@ impl RowFile {
     }
 
     /// Replaces the file's copy of the IDs with the equal `ids`.
-    pub fn share_ids(self, ids: &ScalarBuffer<i64>) -> Self {
+    pub fn share_ids(self, ids: &RowIds) -> Self {
         Self { ids: ids.clone(), ..self }
     }
 
-    pub fn ids(&self) -> &ScalarBuffer<i64> {
+    pub fn ids(&self) -> &RowIds {
         &self.ids
+    }
+
+    pub fn get_id_array(&self) -> ArrayRef {
+        self.ids.to_array(self.ids.get_type())
     }
 
     pub fn id_column(&self) -> usize {
@@ -243,10 +257,10 @@ impl RowFile {
     pub fn read_from_files(reads: &[(&Self, &[u32])], columns: &[usize]) -> Result<Vec<ArrayRef>> {
         let first = reads[0].0;
         let needs_records = columns.iter().any(|&column| first.find_record_index(column).is_some());
-        let mut ids = Vec::new();
+        let mut ids = RowIdsBuilder::default();
         for &(file, positions) in reads {
             for &position in positions {
-                ids.push(*file.ids.get(position as usize).ok_or_else(|| {
+                ids.push(file.ids.get(position as usize).ok_or_else(|| {
                     let row_count = file.ids.len();
                     Error::internal(format!(
                         "position {position} is outside a segment of {row_count} rows"
@@ -275,7 +289,7 @@ impl RowFile {
             }
             decoded = records.decode_rows(&first.converter)?;
         }
-        let ids: ArrayRef = Arc::new(Int64Array::from(ids));
+        let ids = ids.finish().to_array(first.ids.get_type());
         let get_array = |&column: &usize| match first.find_record_index(column) {
             Some(index) => Ok(decoded[index].clone()),
             None if column == first.id_column => Ok(ids.clone()),
@@ -293,9 +307,7 @@ impl RowFile {
         let arrays = Self::read_in_chunks(&[(self, &positions)], &others)?;
         let get_array = |column: &usize| match others.iter().position(|other| other == column) {
             Some(index) => Ok(arrays[index].clone()),
-            None if *column == self.id_column() => {
-                Ok(Arc::new(Int64Array::new(self.ids.clone(), None)) as ArrayRef)
-            }
+            None if *column == self.id_column() => Ok(self.get_id_array()),
             None => Self::read_vector_array(&[(self, &positions)], *column),
         };
         columns.iter().map(get_array).collect()

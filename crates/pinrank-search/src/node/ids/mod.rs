@@ -9,13 +9,12 @@ mod partition;
 #[cfg(test)]
 mod tests;
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use arrow::buffer::ScalarBuffer;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, RowIds, TableId};
 
 use self::partition::{ENTRY_HASH_BITS, ENTRY_VALUE_BITS, Partition};
 
@@ -55,7 +54,7 @@ pub(crate) struct SegmentIds {
     index: Arc<IdIndex>,
     slot: u32,
     table_id: TableId,
-    ids: ScalarBuffer<i64>,
+    ids: RowIds,
 }
 
 impl IdIndex {
@@ -93,7 +92,7 @@ impl IdIndex {
         self.slots.lock().free.extend(released);
     }
 
-    fn insert_ids<I: Hash>(&self, table_id: TableId, slot: u32, ids: &[I]) {
+    fn insert_ids(&self, table_id: TableId, slot: u32, ids: &RowIds) {
         let create_entry = |&(hash, position): &(u64, u32)| {
             get_key(hash) | u64::from(slot) << POSITION_BITS | u64::from(position)
         };
@@ -103,7 +102,7 @@ impl IdIndex {
     }
 
     /// Returns the entries that may belong to `ids`, each with the index of that ID.
-    fn find_candidates<I: Hash>(&self, table_id: TableId, ids: &[I]) -> Vec<(u64, u32)> {
+    fn find_candidates(&self, table_id: TableId, ids: &RowIds) -> Vec<(u64, u32)> {
         let mut candidates = Vec::new();
         for (partition, hashes) in self.group_hashes(&hash_ids(table_id, ids)) {
             let array = partition.get_array();
@@ -129,7 +128,7 @@ impl IdIndex {
 impl SegmentIds {
     /// Takes a slot for `ids`, which are unique and in the order of their positions. A lookup finds
     /// them only after [`Self::insert_rows`].
-    pub fn new(index: Arc<IdIndex>, table_id: TableId, ids: ScalarBuffer<i64>) -> Result<Self> {
+    pub fn new(index: Arc<IdIndex>, table_id: TableId, ids: RowIds) -> Result<Self> {
         if ids.len() > 1 << POSITION_BITS {
             return Err(Error::data_corrupted(format!(
                 "a segment has {} rows; the limit is {}",
@@ -152,7 +151,7 @@ impl SegmentIds {
     }
 
     /// Returns the IDs, by position.
-    pub fn ids(&self) -> &ScalarBuffer<i64> {
+    pub fn ids(&self) -> &RowIds {
         &self.ids
     }
 
@@ -181,7 +180,7 @@ impl Drop for SegmentIds {
 /// `ids`, deleted ones included. Each is a position and an index into `ids`, ascending by position.
 pub(crate) fn find_id_rows<'a>(
     segments: impl IntoIterator<Item = &'a SegmentIds>,
-    ids: &[i64],
+    ids: &RowIds,
 ) -> Vec<Vec<(u32, u32)>> {
     let segments = Vec::from_iter(segments);
     let Some(first) = segments.first() else { return Vec::new() };
@@ -193,7 +192,7 @@ pub(crate) fn find_id_rows<'a>(
             .take_while(|&((slot, _), _)| slot == segment.slot)
             .map(|((_, position), id_index)| (position, id_index))
             .filter(|&(position, id_index)| {
-                segment.ids[position as usize] == ids[id_index as usize]
+                segment.ids.get_id(position as usize) == ids.get_id(id_index as usize)
             })
             .collect()
     };
@@ -201,7 +200,7 @@ pub(crate) fn find_id_rows<'a>(
 }
 
 /// Returns the hash and the index of each of `ids`, ascending, so that probes ascend in memory.
-fn hash_ids<I: Hash>(table_id: TableId, ids: &[I]) -> Vec<(u64, u32)> {
+fn hash_ids(table_id: TableId, ids: &RowIds) -> Vec<(u64, u32)> {
     let hasher = FixedState::with_seed(FixedState::default().hash_one(table_id));
     let mut hashes = Vec::from_iter(ids.iter().map(|id| hasher.hash_one(id)).zip(0..));
     hashes.sort_unstable_by_key(|&(hash, _)| hash);

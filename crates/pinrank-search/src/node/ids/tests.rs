@@ -48,11 +48,11 @@ fn lookups_equal_a_scan_while_segments_are_loaded_and_dropped() {
         let mut ids = generate_ids(rng, 500);
         ids.sort_unstable();
         let scan_segment = |segment: &&SegmentIds| {
-            let find_row = |(position, id)| Some((position, ids.binary_search(id).ok()? as u32));
-            Vec::from_iter((0..).zip(segment.ids()).filter_map(find_row))
+            let find_row = |(position, id)| Some((position, ids.binary_search(&id).ok()? as u32));
+            Vec::from_iter((0..).zip(segment.ids().to_integers()).filter_map(find_row))
         };
         let expected = Vec::from_iter(selected.iter().map(scan_segment));
-        assert_eq!(find_id_rows(selected, &ids), expected);
+        assert_eq!(find_id_rows(selected, &ids.into()), expected);
     }
     assert!(index.slots.lock().last_slot < 100, "slots are reused");
 }
@@ -62,14 +62,14 @@ fn candidate_with_another_id_is_omitted() {
     let index = IdIndex::new();
     let segment = load_segment(&index, TABLE_IDS[0], [5]);
     // This is the state after a collision of the hashes of 5 and 6.
-    index.insert_ids(TABLE_IDS[0], segment.slot, &[6_i64]);
-    assert_eq!(find_id_rows([&segment], &[5, 6]), [[(0, 0)]]);
+    index.insert_ids(TABLE_IDS[0], segment.slot, &[6].into());
+    assert_eq!(find_id_rows([&segment], &[5, 6].into()), [[(0, 0)]]);
 }
 
 #[test]
 fn concurrent_resizes_and_removals_hide_no_row() {
     let (index, is_finished) = (IdIndex::new(), AtomicBool::new(false));
-    let (segment, ids) = (load_segment(&index, TABLE_IDS[0], 0..5000), Vec::from_iter(0..5000));
+    let (segment, ids) = (load_segment(&index, TABLE_IDS[0], 0..5000), (0..5000).collect());
     let expected = [Vec::from_iter((0..5000).zip(0..))];
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -102,7 +102,7 @@ fn memory_and_candidates_do_not_depend_on_the_number_of_segments() {
         if segments.len() >= 10 {
             let row_count = start + SEGMENT_ROW_COUNT;
             assert!(count_index_bytes(&index) <= row_count as usize * ID_INDEX_BYTES_PER_ROW);
-            let ids = Vec::from_iter((-1000..1000).map(|number| number * (row_count / 1000)));
+            let ids = RowIds::from_iter((-1000..1000).map(|number| number * (row_count / 1000)));
             assert!((1000..1005).contains(&index.find_candidates(TABLE_IDS[0], &ids).len()));
         }
     }
@@ -118,7 +118,8 @@ fn memory_and_candidates_do_not_depend_on_the_number_of_segments() {
 fn long_strings_with_a_common_prefix_rarely_collide() {
     let index = IdIndex::new();
     let ids = Vec::from_iter((0..200_000).map(|number| format!("{number:/>256}")));
-    let (present_ids, absent_ids) = ids.split_at(100_000);
+    let ids = RowIds::from_iter(ids.iter().map(String::as_str));
+    let (present_ids, absent_ids) = (&ids.slice(..100_000), &ids.slice(100_000..));
     index.insert_ids(TABLE_IDS[0], 1, present_ids);
     assert!((100_000..100_005).contains(&index.find_candidates(TABLE_IDS[0], present_ids).len()));
     assert!(index.find_candidates(TABLE_IDS[0], absent_ids).len() < 5);

@@ -116,7 +116,7 @@ impl LoadedSegment {
         Ok(Self {
             id,
             max_value_sizes,
-            row_bytes: column_bytes.saturating_sub(ids.inner().len()),
+            row_bytes: column_bytes.saturating_sub(ids.count_bytes()),
             id_index,
             is_indexed: AtomicBool::new(is_indexed),
             is_ranked: AtomicBool::new(false),
@@ -202,7 +202,7 @@ impl LoadedSegment {
     pub fn count_resident_bytes(&self) -> usize {
         let rows = self.get_rows();
         let file_bytes = if let SegmentRows::File(rows) = rows { rows.memory_bytes() } else { 0 };
-        let id_bytes = self.id_index.ids().inner().len() + self.id_index.memory_bytes();
+        let id_bytes = self.id_index.ids().count_bytes() + self.id_index.memory_bytes();
         let index_bytes: usize = self.indexes.iter().map(ColumnIndex::memory_bytes).sum();
         file_bytes
             + id_bytes

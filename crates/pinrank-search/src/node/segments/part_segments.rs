@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
-use pinrank_core::Result;
+use pinrank_core::{Result, RowIdRef, RowIds};
+use pinrank_index::Hit;
 use pinrank_table::{PatchList, SegmentEntry, Snapshot};
 
 use super::loaded_segment::LoadedSegment;
@@ -57,8 +58,13 @@ impl PartSegments {
     }
 
     /// Returns what [`find_id_rows`] does for `segments`.
-    pub fn find_id_rows(&self, ids: &[i64]) -> Vec<Vec<(u32, u32)>> {
+    pub fn find_id_rows(&self, ids: &RowIds) -> Vec<Vec<(u32, u32)>> {
         find_id_rows(self.segments.iter().map(|segment| &segment.id_index), ids)
+    }
+
+    /// Returns the ID of `hit`, whose target is an index into `segments`.
+    pub fn get_id(&self, hit: &Hit) -> RowIdRef<'_> {
+        self.segments[hit.target_index as usize].id_index.ids().get_id(hit.position as usize)
     }
 
     /// Returns whether reading rows may wait for a disk.

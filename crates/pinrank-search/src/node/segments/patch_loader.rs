@@ -115,7 +115,7 @@ impl PatchLoader {
             let is_expensive = file.length > MAX_INLINE_FILE_BYTES;
             let insert_values = move || {
                 let ids = SegmentValues::get_file_ids(&schema, &batch)?.unwrap_or_default();
-                let id_rows = find_id_rows(segments.iter().map(|segment| &segment.id_index), ids);
+                let id_rows = find_id_rows(segments.iter().map(|segment| &segment.id_index), &ids);
                 segments.iter().zip(id_rows).try_fold(0, |byte_count, (segment, id_rows)| {
                     let row_count = segment.row_count();
                     let values = SegmentValues::select(&schema, &batch, id_rows, row_count)?;

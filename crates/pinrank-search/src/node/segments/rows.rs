@@ -2,9 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{
-    ArrayRef, BooleanArray, BooleanBufferBuilder, Int64Array, NullArray, RecordBatch,
-};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, NullArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -126,7 +124,7 @@ impl FileRows {
     /// Returns `column` if it is in memory, and marks it as used.
     fn use_column(&self, column: usize) -> Option<ArrayRef> {
         if column == self.file.id_column() {
-            return Some(Arc::new(Int64Array::new(self.file.ids().clone(), None)));
+            return Some(self.file.get_id_array());
         }
         // A filter can test only whether a vector is null.
         if let Some(vectors) = self.file.find_vectors(column) {

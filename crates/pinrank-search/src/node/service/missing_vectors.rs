@@ -49,7 +49,7 @@ impl SearchService {
             let Some(position) = position else { continue };
             let (schema, id) = (
                 &loaded.snapshot.schema,
-                loaded.segments[*offset].id_index.ids()[position as usize],
+                loaded.segments[*offset].id_index.ids().get_id(position as usize),
             );
             let name = schema.get_column_name(shared.vector_column.index);
             return Err(Error::invalid_argument(format!(

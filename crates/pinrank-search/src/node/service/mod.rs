@@ -17,13 +17,13 @@ use std::time::Duration;
 use arrow::compute::concat_batches;
 use itertools::Itertools;
 use pinrank_catalog::Revision;
-use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, FileId, Result};
+use pinrank_core::{Error, FileId, IdType, Result, RowIds};
 use pinrank_index::{Hit, ScanQuery};
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::measure_phase;
 use pinrank_storage::FileCache;
+use pinrank_table::RowCondition;
 use pinrank_table::Tables;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
@@ -169,7 +169,14 @@ impl SearchService {
             || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;
         let encode_hits = move || {
             let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
-            Ok(RankOutput { hit_lists: HitLists::encode(&hit_lists, &loaded.indexes), rows })
+            let ids = match loaded.snapshot.schema.id_type() {
+                IdType::Integer => RowIds::default(),
+                _ => hit_lists.iter().flatten().map(|hit| loaded.get_id(hit)).collect(),
+            };
+            Ok(RankOutput {
+                hit_lists: HitLists::encode(&hit_lists, &loaded.indexes).with_ids(ids),
+                rows,
+            })
         };
         run_record_reads(is_expensive, encode_hits).await
     }
@@ -213,10 +220,10 @@ impl SearchService {
     async fn match_rows(
         &self,
         loaded: Arc<PartSegments>,
-        selector: &RowSelector,
+        selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         match selector {
-            RowSelector::Ids(ids) => {
+            RowCondition::Ids(ids) => {
                 let (is_expensive, ids) = (ids.len() > MAX_INLINE_ID_COUNT, ids.clone());
                 let find_positions = move || {
                     let list_positions =
@@ -225,7 +232,7 @@ impl SearchService {
                 };
                 run_computation(is_expensive, find_positions).await
             }
-            RowSelector::Predicate(text) => {
+            RowCondition::Predicate(text) => {
                 let (text, schema) = (text.as_str().into(), &loaded.snapshot.schema);
                 let filter = &self.filter_parser.parse_filter(&text, schema).await?;
                 let mut matches = self.match_codes(&loaded, filter).await?;
@@ -261,7 +268,10 @@ impl SearchService {
                 for (id_rows, &index) in loaded.find_id_rows(&ids).iter().zip(&loaded.indexes) {
                     for &(position, id_index) in id_rows {
                         if !loaded.snapshot.segments[index as usize].deleted.contains(position) {
-                            rows.push((ids[id_index as usize], index, position));
+                            let key = ids
+                                .as_integers()
+                                .map_or(id_index.into(), |ids| ids[id_index as usize]);
+                            rows.push((key, index, position));
                         }
                     }
                 }

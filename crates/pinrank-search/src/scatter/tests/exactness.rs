@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use pinrank_core::api::RowSelector;
 use pinrank_core::{ErrorCode, FileId, Metric};
+use pinrank_table::RowCondition;
 use pinrank_table::{LogEntry, RowAddress, RowSource};
 
 use crate::scatter::quota::QuotaPolicy;
@@ -137,10 +137,12 @@ async fn find_rows_returns_the_live_matches() {
     let segments = table.snapshot.list_segments();
     type IdPredicate = fn(i64) -> bool;
     let cases: [(_, IdPredicate); _] = [
-        (RowSelector::Ids(vec![-1, 3, 4, 1999, 2000, 50_000]), |id| [4, 1999, 2000].contains(&id)),
-        (RowSelector::Ids((0..20_000).step_by(2).collect()), |id| id % 2 == 0),
-        (RowSelector::Ids(Vec::new()), |_| false),
-        (RowSelector::Predicate("bucket = 7".into()), |id| id % 100 == 7),
+        (RowCondition::Ids(vec![-1, 3, 4, 1999, 2000, 50_000].into()), |id| {
+            [4, 1999, 2000].contains(&id)
+        }),
+        (RowCondition::Ids((0..20_000).step_by(2).collect()), |id| id % 2 == 0),
+        (RowCondition::Ids(Vec::new().into()), |_| false),
+        (RowCondition::Predicate("bucket = 7".into()), |id| id % 100 == 7),
     ];
     for (selector, is_selected) in cases {
         let matches =
@@ -165,11 +167,11 @@ async fn find_ids_returns_the_live_rows_outside_the_excluded_segments() {
     let segment_ids = table.snapshot.segments.iter().map(|entry| entry.segment.file.id);
     let excluded = Vec::from_iter(segment_ids.step_by(2).chain([FileId([9; 16])]));
     for step in [1, 7] {
-        let ids = Vec::from_iter((0..7000).step_by(step));
+        let ids = (0..7000).step_by(step).collect();
         let expected = list_live_rows(&table.snapshot)
             .filter(|(id, address)| id % step as i64 == 0 && !excluded.contains(&address.segment));
         let rows = cluster.search.find_ids(&table.snapshot, &excluded, &ids).await.unwrap();
-        itertools::assert_equal(rows, expected);
+        itertools::assert_equal(rows, expected.map(|(id, address)| (id as usize / step, address)));
     }
 }
 

@@ -263,7 +263,7 @@ async fn cheap_lookups_of_writes_reach_two_replicas_at_once() {
     let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
     let search = cluster.search.for_writes();
     let address = [RowAddress { segment: segments[0].file.id, position: 0 }];
-    let ids = [1, 2];
+    let ids = [1, 2].into();
     let mut lookups = pin!(join3(
         search.find_ids(snapshot, &[], &ids),
         search.find_written_rows(snapshot, &segments, "bucket = 1"),

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pinrank_core::api::RowSelector;
 use pinrank_core::{CommitId, Error, FileId, NodeId, SnapshotId, TableId};
 use pinrank_index::Hit;
 use pinrank_rpc::testing::{check_call_fixtures, check_fixture};
 use pinrank_rpc::trace::RequestId;
+use pinrank_table::RowCondition;
 use pinrank_table::{RowSource, ShardId};
 
 use crate::Priority;
@@ -72,7 +72,7 @@ async fn search_messages_match_their_fixtures() {
         row_bytes: 0,
     };
     check_operation(segments.clone(), take, Ok(encode_rows()));
-    let find = FindRows { selector: RowSelector::Predicate("year > 1990".into()) };
+    let find = FindRows { selector: RowCondition::Predicate("year > 1990".into()) };
     check_operation(segments, find, vec![[11].into()]);
     check_operation(shards, FindIds { ids: [10].into() }, vec![(10, 8, 11)]);
 

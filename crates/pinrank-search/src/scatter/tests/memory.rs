@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use pinrank_core::ErrorCode;
-use pinrank_core::api::RowSelector;
+use pinrank_table::RowCondition;
 use pinrank_table::{Preloader, Readiness, RowSource};
 use tempfile::TempDir;
 
@@ -47,11 +47,12 @@ async fn verify_lookups(cluster: &TestCluster, table: &TestTable) {
     let (ids, addresses): (Vec<_>, Vec<_>) = list_live_rows(snapshot).unzip();
     let mut expected = Vec::from_iter(list_live_rows(snapshot).filter(|(id, _)| id % 4000 == 1));
     expected.sort_by_key(|&(id, _)| id);
-    let selected_ids = Vec::from_iter(expected.iter().map(|&(id, _)| id));
+    let selected_ids = expected.iter().map(|&(id, _)| id).collect();
+    let expected = Vec::from_iter(expected.iter().map(|&(_, address)| address).enumerate());
     assert_eq!(search.find_ids(snapshot, &[], &selected_ids).await.unwrap(), expected);
 
     let segments = snapshot.list_segments();
-    let selector = RowSelector::Predicate(
+    let selector = RowCondition::Predicate(
         "caption LIKE '%07' AND bucket < 50 AND embedding IS NOT NULL".into(),
     );
     let matches = search.find_rows(snapshot, &segments, &selector).await.unwrap();
@@ -110,7 +111,7 @@ async fn first_filter_on_a_small_column_without_codes_reads_no_row_file() {
         let contents = fs::read(&path).unwrap();
         // A failed read would delete or replace the file.
         fs::write(&path, []).unwrap();
-        let selector = RowSelector::Predicate("caption LIKE '%12345'".into());
+        let selector = RowCondition::Predicate("caption LIKE '%12345'".into());
         let segments = table.snapshot.list_segments();
         let matches = cluster.search.find_rows(&table.snapshot, &segments, &selector).await;
         assert_eq!(matches.unwrap(), [[12345].into()]);

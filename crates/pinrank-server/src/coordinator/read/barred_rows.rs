@@ -5,12 +5,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::Int64Array;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::{run_bulk_computation, run_computation};
-use pinrank_core::{Error, Predicate, Result};
+use pinrank_core::{Error, Predicate, Result, RowIds, RowIdsBuilder};
 use pinrank_rpc::{Caller, Role};
-use pinrank_table::{BlocklistReader, BlocklistRecord, Pin, RowSource, Snapshot};
+use pinrank_table::{BlocklistReader, BlocklistRecord, Pin, RowSource, Snapshot, sort_ids};
 
 use pinrank_search::scatter::SearchCluster;
 
@@ -55,36 +54,35 @@ impl BarredRows {
                 .map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]).into()))
         };
         let predicate = run_computation(request.filter.is_some(), parse_filter).await?;
-        let find_barred_ids = async |ids: &Option<Vec<i64>>| {
-            let ids = ids.clone().unwrap_or_default();
-            let is_expensive = ids.len() > CHUNK_ID_COUNT;
-            let ids = run_computation(is_expensive, move || Ok(sort_ids(ids).into())).await?;
+        let find_barred_ids = async |ids: &Option<RowIds>| {
+            let ids = sort_ids(ids.clone().unwrap_or_default()).await?;
             let mut records = blocklist.find_records(ids).await?;
             records.retain(|record| versions.contains(&record.version));
-            Ok::<_, Error>(Vec::from_iter(records.iter().map(|record| record.id)))
+            Ok::<_, Error>(RowIds::from_iter(records.iter().map(|record| &record.id)))
         };
-        let mut ids = select_ids(find_barred_ids(&request.ids).await?, predicate.clone()).await?;
-        ids.extend(find_barred_ids(&request.vector_ids).await?);
-        check_ids(search, snapshot, &sort_ids(ids)).await?;
+        let ids = select_ids(find_barred_ids(&request.ids).await?, predicate.clone()).await?;
+        check_ids(search, snapshot, &ids.unite(&find_barred_ids(&request.vector_ids).await?))
+            .await?;
         let mut range = BlocklistRecord::select_versions(versions.clone());
         while request.ids.is_none() && !range.is_empty() {
-            let mut ids = Vec::with_capacity(CHUNK_ID_COUNT);
+            let mut ids = RowIdsBuilder::with_capacity(snapshot.schema.id_type(), CHUNK_ID_COUNT);
             while ids.len() < CHUNK_ID_COUNT && !range.is_empty() {
                 let records = blocklist.read_page(&mut range, PAGE_ID_COUNT).await?;
-                ids.extend(records.iter().map(|record| record.id));
+                ids.extend(records.iter().map(|record| record.id.as_ref()));
             }
-            check_ids(search, snapshot, &select_ids(ids, predicate.clone()).await?).await?;
+            check_ids(search, snapshot, &select_ids(ids.finish(), predicate.clone()).await?)
+                .await?;
         }
         Ok(())
     }
 }
 
 /// Fails if `snapshot` has a row with one of the barred `ids`.
-async fn check_ids(search: &SearchCluster, snapshot: &Snapshot, ids: &[i64]) -> Result<()> {
+async fn check_ids(search: &SearchCluster, snapshot: &Snapshot, ids: &RowIds) -> Result<()> {
     if ids.is_empty() {
         return Ok(());
     }
-    match search.find_ids(snapshot, &[], ids).await?.iter().map(|&(id, _)| id).min() {
+    match search.find_ids(snapshot, &[], ids).await?.iter().map(|row| ids.get_id(row.0)).min() {
         None => Ok(()),
         Some(id) => Err(Error::permission_denied(format!(
             "the read depends on the row with ID {id}, which was taken down after version {}; \
@@ -94,22 +92,16 @@ async fn check_ids(search: &SearchCluster, snapshot: &Snapshot, ids: &[i64]) -> 
     }
 }
 
-fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
-    ids.sort_unstable();
-    ids.dedup();
-    ids
-}
-
 /// Returns those of `ids` that `predicate`, which reads no other column, accepts, ascending.
-async fn select_ids(ids: Vec<i64>, predicate: Option<Arc<Predicate>>) -> Result<Vec<i64>> {
+async fn select_ids(ids: RowIds, predicate: Option<Arc<Predicate>>) -> Result<RowIds> {
     let is_expensive = ids.len() > CHUNK_ID_COUNT || predicate.is_some() && !ids.is_empty();
     run_bulk_computation(is_expensive, move || {
-        let ids = sort_ids(ids);
+        let ids = ids.sort_unique();
         let Some(predicate) = predicate.filter(|_| !ids.is_empty()) else { return Ok(ids) };
-        let ids = Int64Array::from(ids);
-        let matches =
-            predicate.evaluate(&predicate.create_batch(&[Arc::new(ids.clone())], ids.len())?)?;
-        Ok(matches.set_indices().map(|index| ids.value(index)).collect())
+
+        let matches = predicate
+            .evaluate(&predicate.create_batch(&[ids.to_array(ids.get_type())], ids.len())?)?;
+        Ok(ids.take(matches.set_indices()))
     })
     .await
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{BlobHandle, Error, Predicate, Result, TableSchema};
+use pinrank_core::{BlobHandle, Error, Predicate, Result, RowIds, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
 use pinrank_table::{RowAddress, Snapshot};
 
@@ -30,8 +30,10 @@ const BLOCK_BYTES: usize = 1 << 20;
 const MAX_BLOCK_BYTES: usize = 2 << 20;
 /// The requested block and those that are read ahead.
 pub(super) const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
-/// The copies and hash tables in which a lookup locates one ID.
-const LOOKUP_BYTES_PER_ID: usize = 96;
+/// The replies and addresses in which a lookup locates one ID.
+const LOOKUP_BYTES_PER_ID: usize = 72;
+/// A lookup has its IDs as sent, converted and sorted.
+const LOOKUP_ID_COPY_COUNT: usize = 3;
 /// The cursor, its rankings, and the stream or page each hold the request.
 const REQUEST_COPY_COUNT: usize = 3;
 const RANKED_ROW_BYTES: usize = size_of::<(f64, i64, RowAddress)>();
@@ -93,7 +95,8 @@ impl Cursor {
         order_bytes
             + MAX_CONCURRENT_BLOCK_COUNT * get_reserved_block_bytes(request)
             + REQUEST_COPY_COUNT * count_request_bytes(request)
-            + LOOKUP_BYTES_PER_ID * request.ids.as_ref().map_or(0, Vec::len)
+            + LOOKUP_BYTES_PER_ID * request.ids.as_ref().map_or(0, RowIds::len)
+            + LOOKUP_ID_COPY_COUNT * request.count_id_bytes()
     }
 
     /// Checks everything in `request` that depends on the schema.
@@ -301,7 +304,10 @@ impl Cursor {
         if let Some(column) = columns.first() {
             rows.range.end = rows.range.start + column.len();
         }
-        Ok(([rows.create_arrays(&ranking), columns].concat(), reservation))
+        Ok((
+            [rows.create_arrays(&ranking, self.snapshot.schema.id_type()), columns].concat(),
+            reservation,
+        ))
     }
 
     /// Takes the first of `addresses`, and as many more as fit in a block. Search nodes send only

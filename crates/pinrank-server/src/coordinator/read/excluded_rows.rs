@@ -3,14 +3,13 @@
 //! The request is rewritten to exclude those rows by ID, so the result is exact like any other.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use itertools::Itertools;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, MAX_PREDICATE_BYTES, Predicate, Result};
+use pinrank_core::{Error, MAX_PREDICATE_BYTES, Predicate, Result, RowIds, RowIdsBuilder};
 use pinrank_table::{
-    BlocklistReader, BlocklistRecord, Pin, RowSource, SnapshotSelector, TableSelector,
+    BlocklistReader, BlocklistRecord, Pin, RowSource, SnapshotSelector, TableSelector, sort_ids,
 };
 
 use super::cursor::Cursor;
@@ -76,7 +75,8 @@ impl Coordinator {
             return Ok(());
         }
         let name = snapshot.schema.arrow_schema().field(snapshot.schema.id_column()).name();
-        let ids = rows.iter().map(|&(id, _)| id).sorted_unstable().join(",");
+        let ids =
+            rows.iter().map(|row| row.0).sorted_unstable().map(|index| ids.get_id(index)).join(",");
         let mut filter = format!("\"{}\" NOT IN ({ids})", name.replace('"', "\"\""));
         if let Some(own_filter) = &request.filter {
             // A complete expression cannot close the parenthesis, and a line ends its last comment.
@@ -98,16 +98,14 @@ impl Coordinator {
 async fn select_unbarred_ids(
     blocklist: &BlocklistReader,
     versions: RangeInclusive<u64>,
-    mut ids: Vec<i64>,
-) -> Result<Vec<i64>> {
-    let copy = ids.clone();
-    let sort_ids = move || Ok(Arc::from_iter(copy.into_iter().sorted_unstable().dedup()));
-    let mut records = blocklist.find_records(run_blocking(sort_ids).await?).await?;
+    ids: RowIds,
+) -> Result<RowIds> {
+    let mut records = blocklist.find_records(sort_ids(ids.clone()).await?).await?;
     run_blocking(move || {
         records.retain(|record| versions.contains(&record.version));
-        let barred_ids: foldhash::HashSet<i64> = records.iter().map(|record| record.id).collect();
-        ids.retain(|id| !barred_ids.contains(id));
-        Ok(ids)
+        let barred_ids =
+            foldhash::HashSet::<_>::from_iter(records.iter().map(|record| record.id.as_ref()));
+        Ok(ids.iter().filter(|id| !barred_ids.contains(id)).collect())
     })
     .await
 }
@@ -116,11 +114,12 @@ async fn select_unbarred_ids(
 async fn list_barred_ids(
     blocklist: BlocklistReader,
     versions: RangeInclusive<u64>,
-) -> Result<Vec<i64>> {
-    let (mut range, mut ids) = (BlocklistRecord::select_versions(versions), Vec::new());
+) -> Result<RowIds> {
+    let (mut range, mut ids) =
+        (BlocklistRecord::select_versions(versions), RowIdsBuilder::default());
     while !range.is_empty() && ids.len() <= MAX_EXCLUDED_ID_COUNT {
         let records = blocklist.read_page(&mut range, PAGE_ID_COUNT).await?;
-        ids.extend(records.iter().map(|record| record.id));
+        ids.extend(records.iter().map(|record| record.id.as_ref()));
     }
-    run_blocking(move || Ok(ids.into_iter().sorted_unstable().collect())).await
+    sort_ids(ids.finish()).await
 }

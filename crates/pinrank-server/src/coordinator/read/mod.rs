@@ -217,12 +217,13 @@ impl Coordinator {
     pub async fn read_first_block(
         &self,
         caller: &Caller,
-        request: ReadRequest,
+        mut request: ReadRequest,
     ) -> Result<(Pin, RecordBatch)> {
         caller.check_table(&request.table)?;
         request.validate()?;
         let reservation = self.reserve_memory(caller.token_id, Cursor::estimate_bytes(&request))?;
         let pin = self.pin_for_caller(caller, &request).await?;
+        request.convert_ids(pin.snapshot().schema.id_type())?;
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let (_, rows) = Cursor::open(
             self.search.clone(),

@@ -92,6 +92,7 @@ impl Coordinator {
             let known_table = (snapshot.id.table_id, Arc::default());
             self.speculations.tables.insert(request.table.clone(), known_table);
         }
+        request.convert_ids(snapshot.schema.id_type())?;
         self.exclude_takedowns(&pin, &mut request, &reservation).boxed().await?;
         // A speculation reads the latest version, which has no barred row.
         let barred_rows = BarredRows::load(caller, &pin).await?;

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, UInt32Array};
+use arrow::array::{ArrayRef, Float64Array, UInt32Array};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result, VectorColumn};
+use pinrank_core::{Error, IdType, Result, VectorColumn};
 use pinrank_rpc::trace::continue_request;
 use pinrank_table::Snapshot;
 use tokio::time::sleep;
@@ -100,7 +100,7 @@ impl SliceRows {
     }
 
     /// Returns the query index, rank, score and ID of the rows.
-    pub fn create_arrays(&self, ranking: &Ranking) -> Vec<ArrayRef> {
+    pub fn create_arrays(&self, ranking: &Ranking, id_type: IdType) -> Vec<ArrayRef> {
         let (start, row_count) = (self.range.start, self.range.len());
         let [mut query_indexes, mut ranks] = [(); 2].map(|()| Vec::with_capacity(row_count));
         let mut query_start = 0;
@@ -115,7 +115,7 @@ impl SliceRows {
             Arc::new(UInt32Array::from(query_indexes)),
             Arc::new(UInt32Array::from(ranks)),
             Arc::new(Float64Array::new(ranking.scores.slice(start, row_count), None)),
-            Arc::new(Int64Array::new(ranking.ids.slice(start, row_count), None)),
+            ranking.ids.slice(self.range.clone()).to_array(id_type),
         ]
     }
 }
@@ -371,6 +371,9 @@ mod tests {
         let offset = FIRST_GROWING_SLICE_LENGTH * k;
         let selection = rows.select_rows(offset, k).unwrap();
         let ranking = timeout(TEST_TIMEOUT, selection.wait_for_ranking()).await.unwrap().unwrap();
-        assert_eq!(ranking.ids[..], cluster.search.rank(rank_request).await.unwrap().ids[offset..]);
+        assert_eq!(
+            ranking.ids,
+            cluster.search.rank(rank_request).await.unwrap().ids.slice(offset..)
+        );
     }
 }

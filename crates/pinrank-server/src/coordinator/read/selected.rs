@@ -3,12 +3,16 @@
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::Float32Type;
 use foldhash::{HashMap, HashSet};
-use pinrank_core::api::{ReadRequest, RowSelector};
-use pinrank_core::{Error, Result, VectorColumn};
-use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
+use pinrank_core::api::ReadRequest;
+use pinrank_core::blocking::run_computation;
+use pinrank_core::{Error, Result, RowIds, VectorColumn};
+use pinrank_table::{RowAddress, RowCondition, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
 use pinrank_search::scatter::SearchCluster;
+
+/// Sorting this many IDs takes about half a millisecond.
+const MAX_INLINE_ID_COUNT: usize = 8192;
 
 /// The matching positions of each segment, in the snapshot's order.
 type Matches = Vec<(SegmentRef, RoaringBitmap)>;
@@ -24,7 +28,7 @@ impl SelectedRows {
         snapshot: &Snapshot,
         request: ReadRequest,
     ) -> Result<Self> {
-        let predicate = request.filter.map(RowSelector::Predicate);
+        let predicate = request.filter.map(RowCondition::Predicate);
         let Some(ids) = request.ids else {
             return Ok(Self::Scan(match predicate {
                 Some(predicate) => find_matches(search, snapshot, &predicate).await?,
@@ -32,7 +36,7 @@ impl SelectedRows {
             }));
         };
         let addresses = locate_ids(search, snapshot, &ids, predicate).await?;
-        Ok(Self::Lookup(ids.iter().filter_map(|id| addresses.get(id).copied()).collect()))
+        Ok(Self::Lookup(addresses.into_iter().flatten().collect()))
     }
 
     pub fn row_count(&self) -> u64 {
@@ -55,18 +59,18 @@ pub(super) async fn read_vectors(
     search: &SearchCluster,
     snapshot: &Snapshot,
     column: VectorColumn,
-    ids: &[i64],
+    ids: &RowIds,
 ) -> Result<(Vec<Vec<f32>>, Vec<RowAddress>)> {
-    let addresses_by_id = locate_ids(search, snapshot, ids, None).await?;
-    let get_address = |id| {
-        addresses_by_id.get(id).copied().ok_or_else(|| {
+    let addresses = locate_ids(search, snapshot, ids, None).await?;
+    let get_address = |(id, address): (_, Option<_>)| {
+        address.ok_or_else(|| {
             Error::not_found(format!("vector_ids: version {} has no row {id}", snapshot.id.version))
         })
     };
-    let addresses: Vec<_> = ids.iter().map(get_address).collect::<Result<_>>()?;
+    let addresses: Vec<_> = ids.iter().zip(addresses).map(get_address).collect::<Result<_>>()?;
     let rows = search.take_rows(snapshot, &addresses, &[column.index]).await?;
     if let Some(index) = (0..ids.len()).find(|&index| rows.column(0).is_null(index)) {
-        let (id, name) = (ids[index], snapshot.schema.get_column_name(column.index));
+        let (id, name) = (ids.get_id(index), snapshot.schema.get_column_name(column.index));
         return Err(Error::invalid_argument(format!(
             "vector_ids: row {id} has no vector in column '{name}'"
         )));
@@ -76,15 +80,16 @@ pub(super) async fn read_vectors(
     Ok((vectors.collect(), addresses))
 }
 
+/// Returns the address of each of `ids` that has a row which satisfies `predicate`.
 async fn locate_ids(
     search: &SearchCluster,
     snapshot: &Snapshot,
-    ids: &[i64],
-    predicate: Option<RowSelector>,
-) -> Result<HashMap<i64, RowAddress>> {
-    let mut sorted_ids = ids.to_vec();
-    sorted_ids.sort_unstable();
-    sorted_ids.dedup();
+    ids: &RowIds,
+    predicate: Option<RowCondition>,
+) -> Result<Vec<Option<RowAddress>>> {
+    let (is_expensive, ids) = (ids.len() > MAX_INLINE_ID_COUNT, ids.clone());
+    let (sorted_ids, id_indexes) =
+        run_computation(is_expensive, move || Ok(ids.sort_and_locate())).await?;
     let mut rows = search.find_ids(snapshot, &[], &sorted_ids).await?;
     if let Some(predicate) = predicate {
         let segment_ids: HashSet<_> = rows.iter().map(|(_, address)| address.segment).collect();
@@ -95,13 +100,15 @@ async fn locate_ids(
             segments.iter().map(|segment| segment.file.id).zip(positions).collect();
         rows.retain(|(_, address)| matches[&address.segment].contains(address.position));
     }
-    Ok(rows.into_iter().collect())
+    let mut addresses = vec![None; sorted_ids.len()];
+    rows.into_iter().for_each(|(id_index, address)| addresses[id_index] = Some(address));
+    Ok(id_indexes.into_iter().map(|index| addresses[index as usize]).collect())
 }
 
 async fn find_matches(
     search: &SearchCluster,
     snapshot: &Snapshot,
-    selector: &RowSelector,
+    selector: &RowCondition,
 ) -> Result<Matches> {
     let segments = snapshot.list_segments();
     let positions = search.find_rows(snapshot, &segments, selector).await?;

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pinrank_core::Result;
 use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Result, RowIds, RowIdsBuilder};
 use tokio::time::timeout;
 
-use super::id_lookup::intersect_ids;
-use crate::commit::request::sort_ids;
-use crate::segment::run_cpu_task;
+use crate::segment::sort_ids;
 use crate::{Blocklist, BlocklistReader, BlocklistRecord, Tables};
 
 /// The longest wait of a takedown for bar files that are not in memory.
@@ -20,28 +18,24 @@ const MAX_REPEATED_ID_COUNT: usize = 4096;
 #[derive(Default)]
 pub(in crate::commit) struct BarredIds {
     /// The write's IDs. Each list is ascending.
-    id_lists: Vec<Arc<[i64]>>,
+    id_lists: Vec<RowIds>,
     /// The bars of the last rebase.
     blocklist: Arc<Blocklist>,
     /// Ascending.
-    pub ids: Arc<[i64]>,
+    pub ids: RowIds,
     /// The [`Blocklist::last_version`] of the last lookup, and its result. Unlike those of a rebase,
     /// its bars were committed.
-    last_lookup: Option<(u64, Arc<[i64]>)>,
+    last_lookup: Option<(u64, RowIds)>,
 }
 
 impl BarredIds {
-    pub fn new(id_lists: Vec<Arc<[i64]>>) -> Self {
+    pub fn new(id_lists: Vec<RowIds>) -> Self {
         Self { id_lists, ..Self::default() }
     }
 
     /// Finds the barred ones of `ids`, or none if a bar file is late. A takedown must commit while
     /// no fetch worker answers, and barring an ID again is harmless.
-    pub async fn find_known_ids(
-        ids: &Arc<[i64]>,
-        blocklist: &Arc<Blocklist>,
-        tables: &Tables,
-    ) -> Self {
+    pub async fn find_known_ids(ids: &RowIds, blocklist: &Arc<Blocklist>, tables: &Tables) -> Self {
         let (mut barred, blocklist, tables) =
             (Self::new(vec![ids.clone()]), blocklist.clone(), tables.clone());
         // The task outlives the timeout, so that the next takedown finds the filters in memory.
@@ -60,15 +54,12 @@ impl BarredIds {
         }
         let Some(changes) = blocklist.list_changes_since(&self.blocklist) else { return false };
         for change in changes {
-            let shared = self.id_lists.iter().flat_map(|ids| intersect_ids(&change.ids, ids));
-            let shared = sort_ids(shared.map(|(index, _)| change.ids[index]).collect());
+            let shared = select_shared_ids(&change.ids, &self.id_lists);
             if !shared.is_empty() {
-                let mut ids = self.ids.to_vec();
-                ids.retain(|id| shared.binary_search(id).is_err());
-                ids.extend(shared.iter().filter(|_| change.entry.is_some()));
-                // The stable sort merges two runs in linear time.
-                ids.sort();
-                self.ids = ids.into();
+                self.ids = match change.entry {
+                    Some(_) => self.ids.unite(&shared),
+                    None => self.ids.iter().filter(|&id| !shared.contains(id)).collect(),
+                };
             }
         }
         self.blocklist = blocklist.clone();
@@ -81,11 +72,12 @@ impl BarredIds {
             return Ok(());
         }
         let reader = tables.open_blocklist(blocklist).await?;
-        let mut ids = Vec::new();
+        let mut ids = RowIdsBuilder::default();
         for candidates in self.list_candidates(&reader).await? {
-            ids.extend(Box::pin(reader.find_records(candidates)).await?.iter().map(|bar| bar.id));
+            let records = Box::pin(reader.find_records(candidates)).await?;
+            ids.extend(records.iter().map(|record| record.id.as_ref()));
         }
-        self.ids = run_cpu_task(size_of_val(&*ids) as u64, move || Ok(sort_ids(ids))).await?;
+        self.ids = sort_ids(ids.finish()).await?;
         self.last_lookup = Some((blocklist.last_version, self.ids.clone()));
         self.blocklist = blocklist.clone();
         Ok(())
@@ -98,7 +90,7 @@ impl BarredIds {
     /// Returns sorted lists that include each barred ID of the write. After the first lookup, a large
     /// write needs only the IDs that were barred then or since. Otherwise it could take longer to
     /// look up than takedowns need to cause the next compaction.
-    async fn list_candidates(&mut self, reader: &BlocklistReader) -> Result<Vec<Arc<[i64]>>> {
+    async fn list_candidates(&mut self, reader: &BlocklistReader) -> Result<Vec<RowIds>> {
         let (id_lists, id_count) = (self.id_lists.clone(), self.count_written_ids());
         let Some((version, ids)) =
             self.last_lookup.take().filter(|_| id_count > MAX_REPEATED_ID_COUNT)
@@ -111,11 +103,15 @@ impl BarredIds {
             return Ok(id_lists);
         }
         run_blocking(move || {
-            let new_ids = sort_ids(records.iter().map(|record| record.id).collect());
-            let shared = id_lists.iter().flat_map(|ids| intersect_ids(&new_ids, ids));
-            let shared = shared.map(|(index, _)| new_ids[index]);
-            Ok(vec![sort_ids(shared.chain(ids.iter().copied()).collect())])
+            let new_ids = RowIds::from_iter(records.iter().map(|record| &record.id)).sort_unique();
+            Ok(vec![select_shared_ids(&new_ids, &id_lists).unite(&ids)])
         })
         .await
     }
+}
+
+/// Returns those of `ids` that one of `id_lists` has. All of them and the result are ascending.
+fn select_shared_ids(ids: &RowIds, id_lists: &[RowIds]) -> RowIds {
+    ids.take(id_lists.iter().flat_map(|other| ids.intersect(other)).map(|pair| pair.0))
+        .sort_unique()
 }

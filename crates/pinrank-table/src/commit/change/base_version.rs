@@ -9,26 +9,24 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{BlobHandle, Error, FileId, Predicate, Result, TableSchema};
+use pinrank_core::{
+    BlobHandle, Error, FileId, Predicate, Result, RowId, RowIdRef, RowIds, TableSchema,
+};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
-use twox_hash::XxHash3_64;
 
 use super::matches::RowMatches;
-use crate::commit::request::sort_ids;
 use crate::commit::{RowAddress, RowSource, SliceReader, TableWriter};
 use crate::fingerprint::hash_stored_rows;
-use crate::segment::get_ids;
+
 use crate::{Pin, Snapshot, decode_handles};
 
 const CONCURRENT_COMPARISON_COUNT: usize = 4;
 /// The mean number of rows of a partition, in each of the two snapshots.
 const PARTITION_ROW_COUNT: u64 = 1 << 16;
-/// Aligned runs of this many IDs share a partition, so that their rows are read together.
+/// Aligned runs of this many integer IDs share a partition, so that their rows are read together.
 const PARTITION_RUN_LENGTH: i64 = 1 << 12;
 
 /// Held by a comparison of several partitions, which takes about 30 MiB and waits for no write.
@@ -82,7 +80,7 @@ impl RowSet {
     /// which were added after `snapshot`, and which count as null. Search nodes cannot evaluate it.
     pub async fn from_later_predicate(
         snapshot: &Arc<Snapshot>,
-        ids: Option<Arc<[i64]>>,
+        ids: Option<RowIds>,
         predicate: &Predicate,
         writer: &TableWriter,
     ) -> Result<Self> {
@@ -162,8 +160,8 @@ impl RowSet {
             let mut reader = SliceReader::new(row_source, &self.snapshot, &addresses, &columns);
             let mut unread = positions.iter();
             while let Some(rows) = reader.read_slice().await? {
-                let ids = rows.column(0).as_primitive::<Int64Type>().values();
-                for (&id, position) in ids.iter().zip(&mut unread) {
+                let ids = RowIds::from_array(rows.column(0));
+                for (id, position) in ids.iter().zip(&mut unread) {
                     let partition = &mut partitions[select_partition(id, partition_count)];
                     partition.entry(segment_id).or_default().insert(position);
                 }
@@ -177,7 +175,7 @@ impl RowSet {
         &self,
         positions: Positions,
         row_source: &dyn RowSource,
-    ) -> Result<HashMap<i64, RowDigest>> {
+    ) -> Result<HashMap<RowId, RowDigest>> {
         let (schema, mut addresses) = (&self.snapshot.schema, Vec::new());
         for (segment_id, positions) in positions {
             addresses.extend(RowAddress::list_rows(segment_id, &positions));
@@ -196,7 +194,7 @@ impl RowSet {
                     digest.blobs.extend(handle);
                 }
             }
-            hashes.extend(get_ids(schema, &rows).iter().copied().zip(digests));
+            hashes.extend(schema.get_ids(&rows).iter().map(RowIdRef::to_id).zip(digests));
         }
         Ok(hashes)
     }
@@ -209,7 +207,7 @@ pub(in crate::commit) struct BaseVersion {
     verified: RowSet,
     /// The hashes, by ID, of the base's rows that `verified` lacks because its snapshot bars them.
     /// They are compared again once their bars are lifted.
-    barred_hashes: HashMap<i64, RowDigest>,
+    barred_hashes: HashMap<RowId, RowDigest>,
 }
 
 impl BaseVersion {
@@ -250,15 +248,15 @@ impl BaseVersion {
                 self.verified.hash_rows(old, row_source),
                 rows.hash_rows(new, row_source),
             )?;
-            for (&id, digest) in &self.barred_hashes {
-                if select_partition(id, partition_count) == index {
-                    old.insert(id, digest.clone());
+            for (id, digest) in &self.barred_hashes {
+                if select_partition(id.as_ref(), partition_count) == index {
+                    old.insert(id.clone(), digest.clone());
                 }
             }
             if rows.has_filter && !old.is_empty() {
                 let blocklist = self.pin.tables().open_blocklist(&rows.snapshot.blocklist).await?;
                 let records =
-                    blocklist.find_records(sort_ids(old.keys().copied().collect())).await?;
+                    blocklist.find_records(RowIds::from_iter(old.keys()).sort_unique()).await?;
                 barred_hashes
                     .extend(records.iter().filter_map(|record| old.remove_entry(&record.id)));
             }
@@ -296,30 +294,34 @@ pub(in crate::commit) fn add_missing_columns(
 }
 
 /// Returns the index of the partition of `id`.
-fn select_partition(id: i64, partition_count: usize) -> usize {
-    let run_index = id.div_euclid(PARTITION_RUN_LENGTH);
-    XxHash3_64::oneshot(&run_index.to_le_bytes()) as usize % partition_count
+fn select_partition(id: RowIdRef, partition_count: usize) -> usize {
+    let key = match id {
+        RowIdRef::Integer(id) => RowIdRef::Integer(id.div_euclid(PARTITION_RUN_LENGTH)),
+        _ => id,
+    };
+    key.compute_hash() as usize % partition_count
 }
 
 /// Returns the ID of a row that differs between `old` and `new`. If all hashes are equal, it reads
 /// the blobs whose handles differ.
 async fn find_changed_id(
     storage: &Storage,
-    old: &HashMap<i64, RowDigest>,
-    new: &HashMap<i64, RowDigest>,
-) -> Result<Option<i64>> {
+    old: &HashMap<RowId, RowDigest>,
+    new: &HashMap<RowId, RowDigest>,
+) -> Result<Option<RowId>> {
     let has_other_hash =
-        |id: &&i64| old.get(id).map(|row| row.hash) != new.get(id).map(|row| row.hash);
-    if let Some(&id) = old.keys().chain(new.keys()).filter(has_other_hash).min() {
-        return Ok(Some(id));
+        |id: &&RowId| old.get(id).map(|row| row.hash) != new.get(id).map(|row| row.hash);
+    if let Some(id) = old.keys().chain(new.keys()).filter(has_other_hash).min() {
+        return Ok(Some(id.clone()));
     }
     let mut handle_pairs = Vec::new();
-    for (&id, row) in old {
-        let pairs = row.blobs.iter().zip(&new[&id].blobs).filter(|(old, new)| old != new);
-        handle_pairs
-            .extend(pairs.map(|(old, new)| (id, [old.get_stored_part(), new.get_stored_part()])));
+    for (id, row) in old {
+        let pairs = row.blobs.iter().zip(&new[id].blobs).filter(|(old, new)| old != new);
+        handle_pairs.extend(
+            pairs.map(|(old, new)| (id.clone(), [old.get_stored_part(), new.get_stored_part()])),
+        );
     }
-    let compare_blobs = |(id, handles): (i64, [BlobHandle; 2])| async move {
+    let compare_blobs = |(id, handles): (RowId, [BlobHandle; 2])| async move {
         storage.read_blobs(&handles).await.map(|blobs| (blobs[0] != blobs[1]).then_some(id))
     };
     let mut outcomes =

@@ -1,5 +1,6 @@
 //! Names the rows that a write changes, for the history. It needs no I/O.
 
+use pinrank_core::RowIds;
 use pinrank_core::api::ChangeType;
 use roaring::RoaringBitmap;
 
@@ -36,12 +37,12 @@ impl Change {
                 }
             }
             Mutation::TakeDown { ids, reason: text, is_erasure } => {
-                rows.add_ids(ChangeType::TakeDown, ids.iter().copied());
+                rows.add_ids(ChangeType::TakeDown, ids.clone());
                 reason.clone_from(text);
                 operation = if *is_erasure { "erase" } else { operation };
             }
             Mutation::LiftTakedown { .. } => {
-                rows.add_ids(ChangeType::LiftTakedown, self.barred.ids.iter().copied())
+                rows.add_ids(ChangeType::LiftTakedown, self.barred.ids.clone())
             }
             Mutation::Restore { .. } | Mutation::DiscardLostRows(_) => {
                 rows = ChangedRows::from_difference(before, after)
@@ -56,7 +57,8 @@ impl Change {
 fn add_matches(rows: &mut ChangedRows, change_type: ChangeType, matches: &RowMatches) {
     if !matches.has_filter() && matches.get_ids().len() <= MAX_NAMED_ID_COUNT {
         let ids = matches.get_ids().iter().zip(matches.list_id_presence());
-        return rows.add_ids(change_type, ids.filter_map(|(&id, has_row)| has_row.then_some(id)));
+        return rows
+            .add_ids(change_type, ids.filter_map(|(id, has_row)| has_row.then_some(id)).collect());
     }
     for segment in matches.iter() {
         rows.add_positions(change_type, segment.get_segment_id(), segment.list_positions());
@@ -69,7 +71,7 @@ fn add_staged_rows(
     segment: &SegmentRef,
     ids: &SegmentIds,
     replaced: &RowMatches,
-    barred_ids: &[i64],
+    barred_ids: &RowIds,
 ) {
     let (mut inserted, mut updated) = (RoaringBitmap::new(), RoaringBitmap::new());
     if replaced.count_rows() > 0 {
@@ -88,6 +90,6 @@ fn add_staged_rows(
             continue;
         }
         let selected = ids.ids.iter().zip(&ids.positions).filter(|row| positions.contains(*row.1));
-        rows.add_ids(change_type, selected.map(|(&id, _)| id));
+        rows.add_ids(change_type, selected.map(|(id, _)| id).collect());
     }
 }

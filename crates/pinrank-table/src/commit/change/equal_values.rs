@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Int64Type;
-use pinrank_core::Result;
+use arrow::array::ArrayRef;
+use pinrank_core::{Result, RowIds};
 use tokio::time::timeout;
 
 use super::base_version::RowSet;
@@ -58,8 +57,8 @@ async fn has_equal_values(
         let mut reader = SliceReader::new(&*context.row_source, snapshot, &unread, &read_columns)
             .with_added_row_bytes(source.estimate_row_bytes());
         while let Some(rows) = reader.read_slice().await? {
-            let ids = rows.column(0).as_primitive::<Int64Type>().values();
-            let assigned = select_values(schema, &values, columns, ids.iter().copied())?;
+            let ids = RowIds::from_array(rows.column(0));
+            let assigned = select_values(schema, &values, columns, &ids)?;
             if !rows.columns()[1..].iter().zip(&assigned).all(is_column_equal) {
                 return Ok(false);
             }

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result};
+use pinrank_core::{FileId, Result, RowIdRef, RowIds};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -25,8 +25,8 @@ const MAX_IDS_PER_LOOKUP: usize = 1 << 18;
 const CONCURRENT_LOOKUP_COUNT: usize = 4;
 /// A lookup searches each of them, and names each in its messages.
 const MAX_SEGMENT_COUNT: usize = 256;
-/// At up to 14 bytes each.
-const MAX_ROW_COUNT: usize = 8 << 20;
+/// The size of their IDs. Each also takes up to 6 bytes for its position and the filter.
+const MAX_CACHED_ID_BYTES: usize = 64 << 20;
 /// Longer than a search node takes to load a segment.
 const RETENTION: Duration = Duration::from_secs(120);
 
@@ -40,7 +40,7 @@ const MIN_FILTERED_ID_COUNT: usize = 256;
 #[derive(Serialize, Deserialize)]
 pub(in crate::commit) struct SegmentIds {
     /// Ascending and unique.
-    pub ids: Arc<[i64]>,
+    pub ids: RowIds,
     /// The position of each of `ids`.
     pub positions: Vec<u32>,
     /// A Bloom filter of `ids`. The first lookup of many IDs builds it.
@@ -50,75 +50,46 @@ pub(in crate::commit) struct SegmentIds {
 
 impl SegmentIds {
     /// Sorts `ids`, which are in the order of their positions.
-    pub fn new(ids: impl IntoIterator<Item = i64>) -> Self {
-        let mut rows: Vec<(i64, u32)> = ids.into_iter().zip(0..).collect();
-        rows.sort_unstable();
-        Self {
-            ids: rows.iter().map(|row| row.0).collect(),
-            positions: rows.iter().map(|row| row.1).collect(),
-            filter: OnceLock::new(),
-        }
+    pub fn new(ids: &RowIds) -> Self {
+        let (ids, positions) = ids.sort_with_indexes();
+        Self { ids, positions, filter: OnceLock::new() }
     }
 
     /// Returns the position and the index in `sorted_ids` of each ID that both have.
-    pub fn find_ids(&self, sorted_ids: &[i64]) -> Vec<(u32, u32)> {
+    pub fn find_ids(&self, sorted_ids: &RowIds) -> Vec<(u32, u32)> {
         let get_row = |own_index: usize, index: usize| (self.positions[own_index], index as u32);
         let filtered_counts = MIN_FILTERED_ID_COUNT..MAX_FILTERED_ID_RATIO * self.ids.len();
         if !filtered_counts.contains(&sorted_ids.len()) {
-            return intersect_ids(&self.ids, sorted_ids)
+            return self
+                .ids
+                .intersect(sorted_ids)
+                .into_iter()
                 .map(|(own, other)| get_row(own, other))
                 .collect();
         }
         let word_count = self.ids.len().div_ceil(FILTER_IDS_PER_WORD);
         let filter = self.filter.get_or_init(|| {
             let mut words = vec![0; word_count];
-            for (index, bits) in self.ids.iter().map(|&id| locate_bits(id, word_count)) {
+            for (index, bits) in self.ids.iter().map(|id| locate_bits(id, word_count)) {
                 words[index] |= bits;
             }
             words
         });
-        let may_contain = |&(_, id): &(usize, i64)| {
-            let (index, bits) = locate_bits(id, word_count);
+        let may_contain = |&id_index: &usize| {
+            let (index, bits) = locate_bits(sorted_ids.get_id(id_index), word_count);
             filter[index] & bits == bits
         };
-        let (indexes, ids): (Vec<_>, Vec<_>) =
-            sorted_ids.iter().copied().enumerate().filter(may_contain).unzip();
-        intersect_ids(&self.ids, &ids).map(|(own, other)| get_row(own, indexes[other])).collect()
+        let indexes = Vec::from_iter((0..sorted_ids.len()).filter(may_contain));
+        let pairs = self.ids.intersect(&sorted_ids.take(indexes.iter().copied()));
+        pairs.into_iter().map(|(own, other)| get_row(own, indexes[other])).collect()
     }
 }
 
 /// Returns the index of the word of `id` in a Bloom filter, and its bits there.
-fn locate_bits(id: i64, word_count: usize) -> (usize, u64) {
+fn locate_bits(id: RowIdRef, word_count: usize) -> (usize, u64) {
     let hash = FixedState::default().hash_one(id);
     let index = ((hash >> 32) * word_count as u64) >> 32;
     (index as usize, 1 << (hash % 64) | 1 << (hash / 64 % 64))
-}
-
-/// Iterates over the indexes of the IDs that two sorted lists share. It takes logarithmic time if
-/// one list is short, and linear time otherwise.
-pub(crate) fn intersect_ids(left: &[i64], right: &[i64]) -> impl Iterator<Item = (usize, usize)> {
-    fn skip_below(ids: &[i64], start: usize, bound: i64) -> usize {
-        let mut step = 1;
-        while ids.get(start + step).is_some_and(|&id| id < bound) {
-            step *= 2;
-        }
-        let first = start + step / 2 + 1;
-        first + ids[first..ids.len().min(start + step)].partition_point(|&id| id < bound)
-    }
-    let (mut left_index, mut right_index) = (0, 0);
-    std::iter::from_fn(move || {
-        loop {
-            let (left_id, right_id) = (*left.get(left_index)?, *right.get(right_index)?);
-            if left_id < right_id {
-                left_index = skip_below(left, left_index, right_id);
-            } else if right_id < left_id {
-                right_index = skip_below(right, right_index, left_id);
-            } else {
-                (left_index, right_index) = (left_index + 1, right_index + 1);
-                return Some((left_index - 1, right_index - 1));
-            }
-        }
-    })
 }
 
 /// A cache over all tables, oldest first. Segments are immutable, so no entry is ever wrong.
@@ -130,9 +101,10 @@ impl RecentSegments {
         let mut segments = self.0.lock();
         segments.retain(|segment| segment.0 != segment_id);
         segments.push_back((segment_id, ids, Instant::now()));
-        let mut row_count: usize = segments.iter().map(|segment| segment.1.ids.len()).sum();
-        while segments.len() > MAX_SEGMENT_COUNT || row_count > MAX_ROW_COUNT {
-            row_count -= segments.pop_front().map_or(0, |segment| segment.1.ids.len());
+        let mut byte_count: usize =
+            segments.iter().map(|segment| segment.1.ids.count_bytes()).sum();
+        while segments.len() > MAX_SEGMENT_COUNT || byte_count > MAX_CACHED_ID_BYTES {
+            byte_count -= segments.pop_front().map_or(0, |segment| segment.1.ids.count_bytes());
         }
     }
 
@@ -162,7 +134,7 @@ type IdRows = HashMap<FileId, Vec<(u32, u32)>>;
 /// Finds the live rows of the sorted `ids`, and maybe deleted ones. Up to [`MAX_IDS_PER_LOOKUP`] take
 /// one round trip or none.
 pub(super) async fn find_id_rows(
-    ids: &Arc<[i64]>,
+    ids: &RowIds,
     snapshot: &Snapshot,
     writer: &TableWriter,
 ) -> Result<IdRows> {
@@ -175,17 +147,15 @@ pub(super) async fn find_id_rows(
     let mut id_rows: IdRows =
         run_cpu_task((comparison_count * size_of::<i64>()) as u64, search_recent).await?;
     let find_chunk = |start: usize| async move {
-        let range = start..ids.len().min(start + MAX_IDS_PER_LOOKUP);
+        let ids = ids.slice(start..ids.len().min(start + MAX_IDS_PER_LOOKUP));
         let is_candidate = |segment: &SegmentRef| {
-            overlaps_ids(segment, &ids[range.clone()]) && !excluded.contains(&segment.file.id)
+            !segment.find_id_range(&ids).is_empty() && !excluded.contains(&segment.file.id)
         };
         if !snapshot.segments.iter().any(|entry| is_candidate(&entry.segment)) {
             return Ok(IdRows::default());
         }
-        let rows =
-            writer.context.row_source.find_ids(snapshot, excluded, &ids[range.clone()]).await?;
-        let (ids, byte_count) = (ids.clone(), size_of_val(&*rows) as u64);
-        run_cpu_task(byte_count, move || group_rows(rows, &ids[range], start)).await
+        let rows = writer.context.row_source.find_ids(snapshot, excluded, &ids).await?;
+        run_cpu_task(size_of_val(&*rows) as u64, move || Ok(group_rows(rows, start))).await
     };
     let starts = stream::iter((0..ids.len()).step_by(MAX_IDS_PER_LOOKUP));
     let mut chunks = starts.map(find_chunk).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
@@ -197,24 +167,13 @@ pub(super) async fn find_id_rows(
     Ok(id_rows)
 }
 
-/// `rows` are those of `sorted_ids`, the first of which has the index `first_index`.
-fn group_rows(
-    rows: Vec<(i64, RowAddress)>,
-    sorted_ids: &[i64],
-    first_index: usize,
-) -> Result<IdRows> {
+/// `rows` are those of the IDs from `first_index` on.
+fn group_rows(rows: Vec<(usize, RowAddress)>, first_index: usize) -> IdRows {
     let mut id_rows = IdRows::default();
-    for (id, RowAddress { segment, position }) in rows {
-        let index = (sorted_ids.binary_search(&id))
-            .map_err(|_| Error::internal(format!("a lookup returned the other ID {id}")))?;
+    for (index, RowAddress { segment, position }) in rows {
         id_rows.entry(segment).or_default().push((position, (first_index + index) as u32));
     }
-    Ok(id_rows)
-}
-
-pub(super) fn overlaps_ids(segment: &SegmentRef, sorted_ids: &[i64]) -> bool {
-    let first_index = sorted_ids.partition_point(|&id| id < segment.min_id);
-    sorted_ids.get(first_index).is_some_and(|&id| id <= segment.max_id)
+    id_rows
 }
 
 /// A bit for each ID of a write, which is set if it has a live row. An ID has at most one in a
@@ -263,11 +222,14 @@ mod tests {
             });
             let expected = Vec::from_iter(left.intersection(&right).map(|&id| (id, id)));
             let [left, right] = [&left, &right].map(|ids| Vec::from_iter(ids.iter().copied()));
-            let actual =
-                intersect_ids(&left, &right).map(|indexes| (left[indexes.0], right[indexes.1]));
+            let [left_ids, right_ids] = [&left, &right].map(|ids| RowIds::from(&ids[..]));
+            let actual = left_ids
+                .intersect(&right_ids)
+                .into_iter()
+                .map(|indexes| (left[indexes.0], right[indexes.1]));
             assert_eq!(Vec::from_iter(actual), expected);
 
-            let rows = SegmentIds::new(left.iter().copied()).find_ids(&right).into_iter();
+            let rows = SegmentIds::new(&left_ids).find_ids(&right_ids).into_iter();
             let actual =
                 rows.map(|(position, index)| (left[position as usize], right[index as usize]));
             assert_eq!(Vec::from_iter(actual), expected);

@@ -5,12 +5,12 @@
 //! columns are patched is evaluated again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
+use pinrank_core::{Error, FileId, Predicate, Result, RowIdRef, RowIds, TableSchema};
 use roaring::RoaringBitmap;
 
-use super::id_lookup::{IdPresence, RecentSegments, find_id_rows, overlaps_ids};
+use super::id_lookup::{IdPresence, RecentSegments, find_id_rows};
 use crate::commit::request::Selection;
 use crate::commit::{RowAddress, SliceReader, TableWriter};
 use crate::segment::run_cpu_task;
@@ -92,7 +92,7 @@ impl PackSelection {
 /// The rows that a write selects in the snapshot of the last rebase.
 #[derive(Default)]
 pub(in crate::commit) struct RowMatches {
-    ids: Option<Arc<[i64]>>,
+    ids: Option<RowIds>,
     filter: Option<(String, Predicate)>,
     /// Selects every row of these segments, in place of `ids` and `filter`.
     whole_segments: Option<BTreeSet<FileId>>,
@@ -115,7 +115,7 @@ impl RowMatches {
         Ok(Self { ids: selection.ids.clone(), filter, ..Self::default() })
     }
 
-    pub fn select_ids(sorted_ids: Arc<[i64]>) -> Self {
+    pub fn select_ids(sorted_ids: RowIds) -> Self {
         Self { ids: Some(sorted_ids), ..Self::default() }
     }
 
@@ -142,13 +142,14 @@ impl RowMatches {
         self.filter.as_ref().map(|(_, predicate)| predicate)
     }
 
-    pub fn share_ids(&self) -> Option<Arc<[i64]>> {
+    pub fn share_ids(&self) -> Option<RowIds> {
         self.ids.clone()
     }
 
     /// Returns the IDs of the selection, or none if it has only a filter.
-    pub fn get_ids(&self) -> &[i64] {
-        self.ids.as_deref().unwrap_or_default()
+    pub fn get_ids(&self) -> &RowIds {
+        static NO_IDS: LazyLock<RowIds> = LazyLock::new(RowIds::default);
+        self.ids.as_ref().unwrap_or(&NO_IDS)
     }
 
     /// Moves to `snapshot`, which may be any state of the table, without I/O. Returns whether the
@@ -231,8 +232,8 @@ impl RowMatches {
     }
 
     /// Yields the IDs that have no live row, ascending.
-    pub fn iter_absent_ids(&self) -> impl Iterator<Item = i64> {
-        self.presence.iter_absent_indexes().map_while(|index| self.get_ids().get(index).copied())
+    pub fn iter_absent_ids(&self) -> impl Iterator<Item = RowIdRef<'_>> {
+        self.presence.iter_absent_indexes().map_while(|index| self.get_ids().get(index))
     }
 
     fn follow_segment(&mut self, old: &SegmentEntry, new: &Arc<SegmentEntry>) {
@@ -260,7 +261,7 @@ impl RowMatches {
     fn add_segment(&mut self, entry: &Arc<SegmentEntry>, recent: &RecentSegments) {
         let segment_id = entry.segment.file.id;
         match self.ids.clone() {
-            Some(ids) if !overlaps_ids(&entry.segment, &ids) => {}
+            Some(ids) if entry.segment.find_id_range(&ids).is_empty() => {}
             Some(ids) if let Some(segment_ids) = recent.find_segment(segment_id) => {
                 let id_rows = segment_ids.find_ids(&ids);
                 if !id_rows.is_empty() {
@@ -276,7 +277,7 @@ impl RowMatches {
     /// Looks up `ids` in all segments.
     async fn find_ids(
         &mut self,
-        ids: Arc<[i64]>,
+        ids: RowIds,
         snapshot: &Arc<Snapshot>,
         writer: &TableWriter,
     ) -> Result<()> {

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pinrank_catalog::{Compare, Operation};
-use pinrank_core::api::MAX_LISTED_IDS;
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::api::{MAX_LISTED_IDS, count_listed_ids};
+use pinrank_core::{Error, Result, RowIdRef, RowIds, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -106,6 +106,7 @@ impl Change {
         large_value_permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Self> {
         let (context, schema) = (&writer.context, &snapshot.schema);
+        request.mutation.check_id_type(schema.id_type())?;
         let kind = match *request.mutation {
             Mutation::Compact { is_purge: true, .. }
             | Mutation::Purge(PurgeStep::ErasePatchRows { .. }) => UploadKind::Purge,
@@ -303,7 +304,7 @@ impl Change {
                 proposal.auxiliary_files.extend(compaction.list_files());
             }
         }
-        let barred_ids = &*self.barred.ids;
+        let barred_ids = &self.barred.ids;
         let value_key = self.key.as_ref().map(|key| &key.key);
         for part in &self.parts {
             match self.equal_rows {
@@ -317,10 +318,10 @@ impl Change {
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
         auxiliary_files.extend(&self.dropped_blobs.files);
-        let mut change_blocklist = |ids: &[i64], new_entry| {
+        let mut change_blocklist = |ids: &RowIds, new_entry| {
             entry.blocklist_edits.extend((!ids.is_empty()).then(|| {
                 BlocklistEdit::Append(Arc::new(BlocklistChange {
-                    ids: ids.to_vec(),
+                    ids: ids.clone(),
                     entry: new_entry,
                 }))
             }));
@@ -461,28 +462,27 @@ impl Change {
     }
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.
-    fn find_lifted_id(&self) -> Option<i64> {
+    fn find_lifted_id(&self) -> Option<RowIdRef<'_>> {
         let mut barred_ids = self.barred.ids.iter();
         // Both lists ascend.
-        let is_lifted = |&id: &i64| barred_ids.find(|&&other| other >= id) != Some(&id);
-        get_unstaged_ids(&self.request.mutation)?.iter().copied().find(is_lifted)
+        let is_lifted = |&id: &RowIdRef| barred_ids.find(|&other| other >= id) != Some(id);
+        get_unstaged_ids(&self.request.mutation)?.iter().find(is_lifted)
     }
 
     /// Returns the number of a merge's IDs that have neither a row nor a bar, and the first of them.
     /// The commit queue waits for it, so it does not visit the others.
-    fn list_absent_ids(&self) -> (u64, Vec<i64>) {
+    fn list_absent_ids(&self) -> (u64, RowIds) {
         let mut count = get_unstaged_ids(&self.request.mutation).map_or(0, |ids| ids.len() as u64);
         let mut absent_ids = Vec::new();
         for Part { matches, .. } in &self.parts {
             count += matches.get_ids().len() as u64 - matches.count_rows();
-            let ids =
-                matches.iter_absent_ids().filter(|id| self.barred.ids.binary_search(id).is_err());
+            let ids = matches.iter_absent_ids().filter(|&id| !self.barred.ids.contains(id));
             absent_ids.extend(ids.take(MAX_LISTED_IDS));
         }
         absent_ids.sort();
-        absent_ids.truncate(MAX_LISTED_IDS);
+        absent_ids.truncate(count_listed_ids(absent_ids.iter().copied()));
         // No barred ID has a row.
-        (count - self.barred.ids.len() as u64, absent_ids)
+        (count - self.barred.ids.len() as u64, absent_ids.into_iter().collect())
     }
 
     async fn pin_version(&self, version: u64) -> Result<Pin> {
@@ -547,7 +547,7 @@ impl Change {
 }
 
 /// Returns the IDs that were dropped from the input of an upsert or a merge as barred.
-fn get_unstaged_ids(mutation: &Mutation) -> Option<&Arc<[i64]>> {
+fn get_unstaged_ids(mutation: &Mutation) -> Option<&RowIds> {
     match mutation {
         Mutation::Upsert(input) => Some(&input.barred_ids),
         Mutation::Merge(input) => Some(&input.barred_ids),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pinrank_core::{Error, ErrorCode, FileId, Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, FileId, Result, RowIds, TableSchema};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
@@ -136,8 +136,8 @@ impl Part {
                 check_staged_schema(&input.schema, schema)?;
                 for chunk in &input.chunks {
                     let ids = chunk.ids.clone();
-                    let ids = run_cpu_task(size_of_val(&*ids) as u64, move || {
-                        Ok(Arc::new(SegmentIds::new(ids.iter().copied())))
+                    let ids = run_cpu_task(ids.count_bytes() as u64, move || {
+                        Ok(Arc::new(SegmentIds::new(&ids)))
                     })
                     .await?;
                     let effect = match input.columns.len() == schema.list_columns().count() {
@@ -346,7 +346,7 @@ impl Part {
     }
 
     /// Adds the part's effect and row count to `proposal`. `barred_ids` are ascending.
-    pub fn propose(&self, barred_ids: &[i64], key: Option<&ValueKey>, proposal: &mut Proposal) {
+    pub fn propose(&self, barred_ids: &RowIds, key: Option<&ValueKey>, proposal: &mut Proposal) {
         for matches in self.matches.iter() {
             let segment_id = matches.get_segment_id();
             match &self.effect {

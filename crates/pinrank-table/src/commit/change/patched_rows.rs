@@ -8,7 +8,6 @@ use super::part::Part;
 use crate::Snapshot;
 use crate::commit::rewrite::{ValueSource, assign_columns};
 use crate::commit::{RowAddress, SliceReader, WriterContext};
-use crate::ingest::get_supplied_ids;
 use crate::row_limit::{check_assigned_rows, find_large_values};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
@@ -49,8 +48,7 @@ async fn check_source(
             addresses.extend(RowAddress::list_rows(rows.get_segment_id(), &rows.list_positions()));
         }
     } else {
-        let ids = get_supplied_ids(schema, &values);
-        let ids = Vec::from_iter(indexes.into_iter().map(|index| ids[index]));
+        let ids = schema.get_ids(&values).take(indexes);
         addresses.extend(row_source.find_ids(snapshot, &[], &ids).await?.iter().map(|row| row.1));
     }
     let mut kept_columns = Vec::from_iter(0..schema.stored_schema().fields().len());

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use pinrank_catalog::{Compare, Operation, encode_value};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, RowIds};
 
 use super::matches::RowMatches;
 use super::proposal::Proposal;
 use crate::commit::TableWriter;
-use crate::commit::request::sort_ids;
 use crate::gc::UnmarkedErasures;
 use crate::keys::TableKeys;
 use crate::{Blocklist, LogEntry, Pin, Snapshot};
@@ -22,7 +21,7 @@ pub(in crate::commit) struct Restoration {
     pub blocklist: Arc<Blocklist>,
     target: Snapshot,
     /// The IDs whose rows `target` lacks, ascending.
-    barred_ids: Vec<i64>,
+    barred_ids: RowIds,
 }
 
 impl Restoration {
@@ -41,11 +40,13 @@ impl Restoration {
         }
         Box::pin(writer.check_restorable(source, head)).await?;
         let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
-        let mut ids = Arc::default();
+        let mut ids = RowIds::default();
         if head.blocklist.last_version > source.id.version {
             let blocklist = tables.open_blocklist(&head.blocklist).await?;
             let records = blocklist.list_records_since(source.id.version + 1).await?;
-            let list_ids = move || Ok(sort_ids(records.iter().map(|record| record.id).collect()));
+            let list_ids = move || {
+                Ok(RowIds::from_iter(records.iter().map(|record| &record.id)).sort_unique())
+            };
             ids = run_blocking(list_ids).await?;
         }
         let mut matches = RowMatches::select_ids(ids);
@@ -56,7 +57,7 @@ impl Restoration {
             .collect();
         let target = source.apply(&LogEntry { deleted_rows, ..LogEntry::new("restore") })?;
         let ids = matches.get_ids().iter().zip(matches.list_id_presence());
-        let barred_ids = ids.filter(|&(_, is_present)| is_present).map(|(&id, _)| id).collect();
+        let barred_ids = ids.filter(|&(_, is_present)| is_present).map(|(id, _)| id).collect();
         Ok(Self { pin, guard, blocklist: head.blocklist.clone(), target, barred_ids })
     }
 

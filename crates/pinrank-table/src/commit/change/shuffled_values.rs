@@ -13,7 +13,7 @@ use arrow::compute::{filter_record_batch, interleave_record_batch};
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_catalog::FormatLevel;
 use pinrank_core::blocking::{run_blocking, run_bulk_computation};
-use pinrank_core::{FileId, FileRef, Result};
+use pinrank_core::{FileId, FileRef, Result, RowIds};
 use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
 
@@ -60,7 +60,7 @@ struct SegmentFile {
 
 impl ShuffledValues {
     /// Also returns the IDs of all `chunks`, ascending.
-    pub async fn new(columns: Vec<usize>, chunks: &[StagedValues]) -> Result<(Self, Arc<[i64]>)> {
+    pub async fn new(columns: Vec<usize>, chunks: &[StagedValues]) -> Result<(Self, RowIds)> {
         let id_lists = Vec::from_iter(chunks.iter().map(|chunk| chunk.ids.clone()));
         let mut chunk_starts = vec![0];
         for (index, ids) in id_lists.iter().enumerate() {
@@ -279,10 +279,10 @@ fn find_chunk(starts: &[u32], row_number: u32) -> usize {
 }
 
 /// Returns the IDs of the sorted `id_lists`, ascending, and the row number of each.
-fn merge_id_lists(id_lists: &[Arc<[i64]>], starts: &[u32]) -> (Arc<[i64]>, Vec<u32>) {
+fn merge_id_lists(id_lists: &[RowIds], starts: &[u32]) -> (RowIds, Vec<u32>) {
     let create_head = |list_index: u32, offset: u32| {
         let id = id_lists[list_index as usize].get(offset as usize)?;
-        Some((Reverse(*id), list_index, offset))
+        Some((Reverse(id), list_index, offset))
     };
     let mut heads =
         BinaryHeap::from_iter((0..id_lists.len() as u32).filter_map(|index| create_head(index, 0)));

@@ -9,7 +9,9 @@ use pinrank_catalog::{
 use pinrank_core::api::{
     Acknowledgment, GENERATED_REQUEST_ID_PREFIX, IMPORT_REQUEST_ID_PREFIX, generate_request_id,
 };
-use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
+use pinrank_core::{
+    CommitId, Error, ErrorCode, Result, RowIds, TableId, TableSchema, positional_ids,
+};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -70,7 +72,11 @@ impl RequestId {
 }
 
 /// The fields of an [`Acknowledgment`], whose own serialization omits empty ones.
-type StoredAcknowledgment = ((u64, u32, u64), [(u64, Vec<i64>); 2]);
+type StoredAcknowledgment = ((u64, u32, u64), [ListedIds; 2]);
+
+/// The number of absent or barred IDs, and the first of them.
+#[derive(Default, Serialize, Deserialize)]
+struct ListedIds(u64, #[serde(with = "positional_ids")] RowIds);
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::commit) struct RequestRecord {
@@ -107,7 +113,7 @@ impl RequestRecord {
         } = acknowledgment.clone();
         let acknowledgment = (
             (version, sequence, row_count),
-            [(absent_count, absent_ids), (barred_count, barred_ids)],
+            [ListedIds(absent_count, absent_ids), ListedIds(barred_count, barred_ids)],
         );
         Self { acknowledgment, cluster_time_ms, identity, map_order }
     }
@@ -199,7 +205,7 @@ impl RequestRecord {
         }
         let (
             (version, sequence, row_count),
-            [(absent_count, absent_ids), (barred_count, barred_ids)],
+            [ListedIds(absent_count, absent_ids), ListedIds(barred_count, barred_ids)],
         ) = self.acknowledgment;
         Ok(Acknowledgment {
             version,
@@ -246,7 +252,7 @@ pub(in crate::commit) struct RequestKey(pub String);
 /// The state of a write, at one catalog revision.
 pub(in crate::commit) enum RequestState {
     /// The request ID is taken, by this write or another.
-    Recorded(RequestRecord),
+    Recorded(Box<RequestRecord>),
     /// Not committed, and its preconditions hold.
     Pending,
     /// Not committed, and a precondition is false.
@@ -367,7 +373,7 @@ impl RequestKey {
         let result =
             catalog.transact(Transaction::new(preconditions, read()).with_failure(read())).await?;
         Ok(match result.get_entry(0) {
-            Some(entry) => RequestState::Recorded(RequestRecord::decode(entry)?),
+            Some(entry) => RequestState::Recorded(RequestRecord::decode(entry)?.into()),
             None if result.succeeded => RequestState::Pending,
             None => RequestState::Refused,
         })

@@ -8,11 +8,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::Int64Type;
 use futures::FutureExt;
-use pinrank_core::{FileId, FileRef, Result, TableSchema};
+use pinrank_core::{FileId, FileRef, Result, RowIds, TableSchema};
 use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -25,7 +24,7 @@ use crate::compaction::{get_size_tier, move_blobs};
 use crate::lost_rows::{has_stranded_file, list_source_packs};
 use crate::patch::select_values;
 use crate::row_limit::check_assigned_rows;
-use crate::segment::{count_array_bytes, get_ids, run_cpu_task};
+use crate::segment::{count_array_bytes, run_cpu_task};
 use crate::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, PatchValues, Segment, SegmentEntry, SegmentRef, Snapshot,
     write_segment,
@@ -185,8 +184,8 @@ async fn write_output(
     }
     let mut packs = list_source_packs(storage, source_segments, schema, &batches).boxed().await?;
     packs.extend(&new_packs);
-    let ids = Vec::from_iter(batches.iter().flat_map(|batch| get_ids(schema, batch)).copied());
-    let ids = run_cpu_task(size_of_val(&ids[..]) as u64, || Ok(Arc::new(SegmentIds::new(ids))));
+    let ids = RowIds::concat(batches.iter().map(|batch| schema.get_ids(batch)));
+    let ids = run_cpu_task(ids.count_bytes() as u64, move || Ok(Arc::new(SegmentIds::new(&ids))));
     let (segment, ids) = tokio::try_join!(write_segment(upload, schema, batches, &packs), ids)?;
     Ok(CopiedSegment { segment, ids, sources, new_packs })
 }
@@ -263,12 +262,10 @@ pub(super) fn assign_columns(
     columns: &[usize],
 ) -> Result<RecordBatch> {
     let fields = schema.stored_schema().fields();
-    let ids = rows[fields[schema.id_column()].name()].as_primitive::<Int64Type>().values();
+    let ids = schema.get_ids(rows);
     let mut arrays: Vec<Option<ArrayRef>> =
         fields.iter().map(|field| rows.column_by_name(field.name()).cloned()).collect();
-    for (&column, array) in
-        columns.iter().zip(select_values(schema, values, columns, ids.iter().copied())?)
-    {
+    for (&column, array) in columns.iter().zip(select_values(schema, values, columns, &ids)?) {
         let is_constant = array.len() != ids.len();
         arrays[column] = Some(if is_constant {
             take(&array, &UInt32Array::from_value(0, ids.len()), None)?

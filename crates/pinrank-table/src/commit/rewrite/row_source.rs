@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
-use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, Predicate, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, Predicate, Result, RowIds, TableId, TableSchema};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -37,6 +35,15 @@ impl RowAddress {
     }
 }
 
+/// What selects rows in a search of segments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RowCondition {
+    /// The rows with these IDs, which are ascending and unique.
+    Ids(RowIds),
+    /// The rows for which this SQL predicate is true.
+    Predicate(String),
+}
+
 /// Reads rows of a committed snapshot, with its patches applied.
 #[async_trait]
 pub trait RowSource: Send + Sync + 'static {
@@ -44,12 +51,11 @@ pub trait RowSource: Send + Sync + 'static {
     async fn wait_until_reachable(&self) {}
 
     /// Returns, for each of `segments`, the positions of the live rows that `selector` matches.
-    /// The IDs of a selector are sorted and unique.
     async fn find_rows(
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>>;
 
     /// Like [`Self::find_rows`] for the sorted and unique `ids`, but includes deleted rows.
@@ -57,7 +63,7 @@ pub trait RowSource: Send + Sync + 'static {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<Vec<RoaringBitmap>>;
 
     /// Like [`Self::find_rows`], for the `predicate` of a write, which may be a takedown.
@@ -67,20 +73,21 @@ pub trait RowSource: Send + Sync + 'static {
         segments: &[SegmentRef],
         predicate: &str,
     ) -> Result<Vec<RoaringBitmap>> {
-        self.find_rows(snapshot, segments, &RowSelector::Predicate(predicate.to_owned())).await
+        self.find_rows(snapshot, segments, &RowCondition::Predicate(predicate.to_owned())).await
     }
 
-    /// Returns the live rows that have one of the sorted and unique `ids`, in any order. The
-    /// `excluded` segments, which are few and may still be loading, are not searched.
+    /// Returns the live rows that have one of the sorted and unique `ids`, in any order and each with
+    /// the index of its ID. The `excluded` segments, which are few and may still be loading, are not
+    /// searched.
     async fn find_ids(
         &self,
         snapshot: &Snapshot,
         excluded: &[FileId],
-        ids: &[i64],
-    ) -> Result<Vec<(i64, RowAddress)>> {
+        ids: &RowIds,
+    ) -> Result<Vec<(usize, RowAddress)>> {
         let mut segments = snapshot.list_segments();
         segments.retain(|segment| !excluded.contains(&segment.file.id));
-        let found = self.find_rows(snapshot, &segments, &RowSelector::Ids(ids.to_vec())).await?;
+        let found = self.find_rows(snapshot, &segments, &RowCondition::Ids(ids.clone())).await?;
         let mut addresses = Vec::new();
         for (segment, positions) in segments.iter().zip(found) {
             addresses.extend(
@@ -88,14 +95,8 @@ pub trait RowSource: Send + Sync + 'static {
             );
         }
         let batch = self.take_rows(snapshot, &addresses, &[snapshot.schema.id_column()]).await?;
-        Ok(batch
-            .column(0)
-            .as_primitive::<Int64Type>()
-            .values()
-            .iter()
-            .copied()
-            .zip(addresses)
-            .collect())
+        let found_ids = RowIds::from_array(batch.column(0));
+        Ok(found_ids.iter().map(|id| ids.count_below(id)).zip(addresses).collect())
     }
 
     /// Returns `columns` of the rows at `addresses`, in that order and in stored form.
@@ -170,14 +171,14 @@ impl RowSource for LocalRowSource {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        selector: &RowSelector,
+        selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         let mut matches = Vec::with_capacity(segments.len());
         for reference in segments {
             let (segment, entry) = self.load_patched_segment(snapshot, reference.file.id).await?;
             let positions = match selector {
-                RowSelector::Ids(ids) => segment.segment.find_ids(ids),
-                RowSelector::Predicate(text) => {
+                RowCondition::Ids(ids) => segment.segment.find_ids(ids),
+                RowCondition::Predicate(text) => {
                     let predicate = Predicate::parse(text, &snapshot.schema)?;
                     segment.find_matches(&snapshot.schema, &predicate)?
                 }
@@ -191,7 +192,7 @@ impl RowSource for LocalRowSource {
         &self,
         snapshot: &Snapshot,
         segments: &[SegmentRef],
-        ids: &[i64],
+        ids: &RowIds,
     ) -> Result<Vec<RoaringBitmap>> {
         let mut matches = Vec::with_capacity(segments.len());
         for reference in segments {

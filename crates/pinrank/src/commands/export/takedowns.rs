@@ -4,14 +4,15 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray, UInt64Array};
-use arrow::datatypes::{Int64Type, UInt64Type};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array};
+use arrow::datatypes::UInt64Type;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use itertools::izip;
@@ -23,6 +24,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::reader::Length;
 use pinrank_client::Table;
 use pinrank_core::api::TakedownInfo;
+use pinrank_core::{IdType, RowIds, RowIdsBuilder};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -49,15 +51,16 @@ pub struct TakedownSummary {
 
 /// Writes and syncs the takedowns of `table`, one page at a time.
 pub(super) async fn write_takedown_file(table: &Table, path: &Path) -> Result<TakedownSummary> {
+    let id_type = table.describe().await?.id_type;
     let properties = WriterProperties::builder()
         .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
         .set_compression(Compression::SNAPPY);
-    let (file, schema) = (File::create_new(path)?, create_batch(&[])?.schema());
+    let (file, schema) = (File::create_new(path)?, create_batch(id_type, &[])?.schema());
     let mut writer = ArrowWriter::try_new(file, schema, Some(properties.build()))?;
     let mut id_count = 0;
     let mut pages = pin!(table.stream_takedowns(None, None));
     while let Some(page) = pages.try_next().await? {
-        let batch = create_batch(&page)?;
+        let batch = create_batch(id_type, &page)?;
         id_count += batch.num_rows() as u64;
         block_in_place(|| writer.write(&batch))?;
     }
@@ -68,13 +71,12 @@ pub(super) async fn write_takedown_file(table: &Table, path: &Path) -> Result<Ta
     })
 }
 
-fn create_batch(takedowns: &[TakedownInfo]) -> Result<RecordBatch> {
-    let rows = takedowns.iter().flat_map(|info| info.ids.iter().map(move |&id| (id, info)));
-    let rows = Vec::from_iter(rows);
+fn create_batch(id_type: IdType, takedowns: &[TakedownInfo]) -> Result<RecordBatch> {
+    let rows = Vec::from_iter(takedowns.iter().flat_map(|info| repeat_n(info, info.ids.len())));
     let columns: [(_, ArrayRef); 3] = [
-        ("id", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.0)))),
-        ("version", Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.1.version)))),
-        ("reason", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row.1.reason)))),
+        ("id", RowIds::concat(takedowns.iter().map(|info| &info.ids)).to_array(id_type)),
+        ("version", Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.version)))),
+        ("reason", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row.reason)))),
     ];
     Ok(RecordBatch::try_from_iter(columns)?)
 }
@@ -145,19 +147,29 @@ fn read_range(file: &Contents, footer: &FileMetaData, range: Range<u64>) -> Resu
 }
 
 fn decode_takedown_file(bytes: Bytes) -> Result<Vec<TakedownInfo>> {
-    let (mut takedowns, schema) = (Vec::<TakedownInfo>::new(), create_batch(&[])?.schema());
+    let mut takedowns = Vec::<(u64, String, RowIdsBuilder)>::new();
     for batch in ParquetRecordBatchReader::try_new(bytes, BATCH_ROW_COUNT)? {
         let batch = batch?;
+        let id_type =
+            batch.column_by_name("id").and_then(|ids| IdType::from_data_type(ids.data_type()));
+        let schema = create_batch(id_type.unwrap_or_default(), &[])?.schema();
         ensure!(batch.schema().fields() == schema.fields(), "the takedowns have unknown columns");
-        let ids = batch["id"].as_primitive::<Int64Type>().values();
+        let ids = RowIds::from_array(&batch["id"]);
         let versions = batch["version"].as_primitive::<UInt64Type>().values();
-        for (&id, &version, reason) in izip!(ids, versions, batch["reason"].as_string::<i32>()) {
+        for (id, &version, reason) in
+            izip!(ids.iter(), versions, batch["reason"].as_string::<i32>())
+        {
             let reason = reason.unwrap_or_default();
-            match takedowns.last_mut() {
-                Some(last) if last.version == version && last.reason == reason => last.ids.push(id),
-                _ => takedowns.push(TakedownInfo { version, reason: reason.into(), ids: vec![id] }),
+            if takedowns.last().is_none_or(|last| (last.0, &*last.1) != (version, reason)) {
+                takedowns.push((version, reason.into(), RowIdsBuilder::default()));
             }
+            takedowns.last_mut().expect("it is not empty").2.push(id);
         }
     }
-    Ok(takedowns)
+    let finish_takedown = |(version, reason, ids): (_, _, RowIdsBuilder)| TakedownInfo {
+        version,
+        reason,
+        ids: ids.finish(),
+    };
+    Ok(takedowns.into_iter().map(finish_takedown).collect())
 }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::{Int64Type, Schema};
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use pinrank_client::{Table, measure_rows};
-use pinrank_core::TableSchema;
 use pinrank_core::api::MAX_LISTED_IDS;
+use pinrank_core::{RowIds, TableSchema};
 
 use super::columns::RowAssembler;
 use super::profile::CountedSplit;
@@ -39,15 +39,14 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
-    pub fn list_ids(&self, id_column: &str) -> Vec<i64> {
-        let arrays = self.batches.iter().map(|batch| batch[id_column].as_primitive::<Int64Type>());
-        arrays.flat_map(|ids| ids.values()).copied().collect()
+    pub fn list_ids(&self, id_column: &str) -> RowIds {
+        RowIds::concat(self.batches.iter().map(|batch| RowIds::from_array(&batch[id_column])))
     }
 
     /// Returns whether `table` has a row with one of the chunk's IDs.
     pub async fn overlaps_table(&self, table: &Table, id_column: &str) -> Result<bool> {
         for ids in self.list_ids(id_column).chunks(MAX_LISTED_IDS) {
-            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
+            let mut rows = table.get(ids).columns([""; 0]).await?;
             while let Some(batch) = rows.try_next().await? {
                 if batch.num_rows() > 0 {
                     return Ok(true);

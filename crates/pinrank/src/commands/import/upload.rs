@@ -9,9 +9,9 @@ use futures::{Stream, StreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pinrank_client::{Client, Table, WriteData};
-use pinrank_core::ErrorCode;
 use pinrank_core::api::MAX_LISTED_IDS;
 use pinrank_core::api::{TableDescription, WriteChunk, WriteCommand};
+use pinrank_core::{ErrorCode, RowId, RowIdRef, RowIds};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -38,7 +38,7 @@ pub(super) struct Uploader {
     /// Once this is set, no more chunks are read.
     pub first_error: Mutex<Option<Error>>,
     /// The number of rows that were skipped because their IDs are barred, and the first of those IDs.
-    pub barred_rows: Mutex<(u64, Vec<i64>)>,
+    pub barred_rows: Mutex<(u64, Vec<RowId>)>,
     /// The number of exported rows that were refused because an object does not match its record.
     pub stale_row_count: Mutex<u64>,
 }
@@ -84,10 +84,9 @@ impl Uploader {
     }
 
     /// Returns the number of barred rows, and some of their IDs, ascending.
-    pub fn summarize_barred_rows(&self) -> (u64, Vec<i64>) {
-        let (count, mut ids) = self.barred_rows.lock().clone();
-        ids.sort_unstable();
-        (count, ids)
+    pub fn summarize_barred_rows(&self) -> (u64, RowIds) {
+        let (count, ids) = &*self.barred_rows.lock();
+        (*count, RowIds::from_iter(ids).sort_unique())
     }
 
     /// Stops the import on the first signal, and exits on the second.
@@ -148,7 +147,7 @@ impl Uploader {
 
     fn report_stale_row(&self, chunk: &Chunk, error: &Error) {
         *self.stale_row_count.lock() += 1;
-        let id = chunk.list_ids(&self.description.id_column)[0];
+        let id = chunk.list_ids(&self.description.id_column).get_id(0).to_id();
         self.progress_bar
             .suspend(|| print_message(format_args!("ID {id} is not restored: {error:#}")));
     }
@@ -183,7 +182,11 @@ impl Uploader {
                     let (acknowledgment, (count, ids)) = (outcome?, &mut *self.barred_rows.lock());
                     *count += acknowledgment.barred_count;
                     ids.extend(
-                        acknowledgment.barred_ids.into_iter().take(MAX_LISTED_IDS - ids.len()),
+                        acknowledgment
+                            .barred_ids
+                            .iter()
+                            .map(RowIdRef::to_id)
+                            .take(MAX_LISTED_IDS - ids.len()),
                     );
                     return Ok(());
                 }

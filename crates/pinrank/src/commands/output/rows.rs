@@ -10,7 +10,7 @@ use arrow::json::writer::LineDelimited;
 use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pinrank_client::ResultStream;
-use pinrank_core::{JsonRowWriter, format_values};
+use pinrank_core::{JsonRowWriter, format_id_column, format_values};
 use tokio::task::spawn_blocking;
 
 use super::text::{TextTable, escape_json};
@@ -51,6 +51,7 @@ async fn print_table(
     let mut table = TextTable::default();
     let mut rows = vec![schema.fields().iter().map(|field| field.name().clone()).collect()];
     while let Some(batch) = stream.try_next().await? {
+        let batch = format_id_column(&batch)?;
         let mut columns: Vec<_> = batch.columns().iter().map(format_cells).try_collect()?;
         rows.extend(
             (0..batch.num_rows()).map(|row| {

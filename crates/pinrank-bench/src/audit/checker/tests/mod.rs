@@ -312,10 +312,10 @@ fn detects_a_wrong_report_of_absent_or_barred_ids() {
         replace_mutation(history, 1, |_| Mutation::Merge(categories.clone()));
         get_acknowledgment(&mut history[UPDATE]).absent_ids = absent_ids;
     };
-    assert_violations(&[], |history| plant_merge(history, vec![99]));
-    assert_violations(&[Serializability], |history| plant_merge(history, Vec::new()));
+    assert_violations(&[], |history| plant_merge(history, vec![99].into()));
+    assert_violations(&[Serializability], |history| plant_merge(history, Vec::new().into()));
     assert_violations(&[Serializability], |history| {
-        get_acknowledgment(&mut history[0]).barred_ids = vec![1]
+        get_acknowledgment(&mut history[0]).barred_ids = vec![1].into()
     });
 }
 

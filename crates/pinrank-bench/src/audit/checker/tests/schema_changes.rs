@@ -38,7 +38,7 @@ fn create_schema_history() -> Vec<Operation> {
             version,
             sequence: u32::from(request_id == UNCHANGING_RESTORE),
             row_count: row_count as u64,
-            barred_ids: Vec::from_iter((request_id == REDO).then_some(BARRED_ID)),
+            barred_ids: Vec::from_iter((request_id == REDO).then_some(BARRED_ID)).into(),
             ..Acknowledgment::default()
         }),
     };
@@ -147,7 +147,7 @@ fn detects_a_wrong_evaluation_of_a_predicate_on_an_added_column() {
 fn detects_a_restore_of_a_barred_row() {
     assert_violation(Serializability, REDO, |restore| get_acknowledgment(restore).row_count += 1);
     assert_violation(Serializability, REDO, |restore| {
-        get_acknowledgment(restore).barred_ids.clear()
+        get_acknowledgment(restore).barred_ids = Default::default()
     });
     assert_violation(SnapshotConsistency, SCAN_AFTER_REDO, |scan| {
         let result = &mut get_answer(scan).rows[0];

@@ -108,6 +108,7 @@ async fn prepare_search(
     mut request: ReadRequest,
     reservation: Reservation,
 ) -> Result<PreparedSearch> {
+    request.convert_ids(snapshot.schema.id_type())?;
     // The ranking refuses an invalid filter.
     Cursor::validate_vectors(&snapshot.schema, &request)?;
     let columns = snapshot.schema.select_columns(request.columns.as_deref())?;

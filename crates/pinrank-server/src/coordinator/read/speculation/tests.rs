@@ -7,7 +7,7 @@ use arrow::datatypes::{Float32Type, Float64Type, Int64Type, UInt32Type};
 use futures::stream;
 use itertools::Itertools;
 use pinrank_core::api::{IdSyntax, WriteCommand, WriteRows};
-use pinrank_core::{Metric, TokenId, compare_ranks, compute_score};
+use pinrank_core::{Metric, RowIds, TokenId, compare_ranks, compute_score};
 use pinrank_rpc::testing::get_secret;
 use pinrank_rpc::{Caller, Role};
 use pinrank_search::testing::cluster::{TestCluster, TestNode, create_config};
@@ -133,7 +133,11 @@ impl Model {
     fn rank_rows(&self, request: &ReadRequest) -> Vec<Vec<(f64, i64)>> {
         let (_, is_match) =
             FILTERS.iter().find(|item| item.0 == request.filter.as_deref()).unwrap();
-        let id_vectors = request.vector_ids.iter().flatten().map(|id| &self.rows[id].vector);
+        let id_vectors = request
+            .vector_ids
+            .iter()
+            .flat_map(RowIds::to_integers)
+            .map(|id| &self.rows[&id].vector);
         let rank_query = |query: &Vec<f32>| {
             (self.rows.iter().filter(|&(&id, row)| is_match(id, row)))
                 .map(|(&id, row)| (compute_score(self.metric, query, &row.vector), id))
@@ -176,8 +180,12 @@ impl Model {
         let start = *[0, 0, k / 2, k - 1, k - 1, k, k + 3, k + 4].choose(&mut self.rng).unwrap();
         let count = *[1, 1, 2, 4, 5, 7].choose(&mut self.rng).unwrap();
         let ids = ranking.iter().cycle().skip(start).take(count).map(|row| row.1);
-        let query_id = request.vector_ids.iter().flatten().filter(|_| self.rng.random_bool(0.1));
-        ids.chain(query_id.copied()).unique().filter(|id| self.rows.contains_key(id)).collect()
+        let query_id = request
+            .vector_ids
+            .iter()
+            .flat_map(RowIds::to_integers)
+            .filter(|_| self.rng.random_bool(0.1));
+        ids.chain(query_id).unique().filter(|id| self.rows.contains_key(id)).collect()
     }
 
     async fn commit_random_write(&mut self, ids: &[i64], earlier: &(u64, BTreeMap<i64, Row>)) {
@@ -354,7 +362,8 @@ async fn search_is_repeated_only_if_its_hits_and_the_changed_rows_do_not_suffice
     }
 
     let source = model.read_snapshot().await;
-    let by_id = ReadRequest { vectors: None, vector_ids: Some(vec![ids[20]]), ..request.clone() };
+    let by_id =
+        ReadRequest { vectors: None, vector_ids: Some(vec![ids[20]].into()), ..request.clone() };
     model.delete_rows(&ids[5..6]).await;
     assert!(model.verify_advance(&source, &by_id).await);
     let row = model.generate_row();

@@ -7,15 +7,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_client::{Client, Snapshot, Table};
-use pinrank_core::ErrorCode;
 use pinrank_core::api::{
     ExtendLineage, Lineage, MAX_LISTED_IDS, TableDescription, TakeDown, TakedownInfo,
 };
+use pinrank_core::{ErrorCode, IdType, RowId, RowIdRef, RowIds};
 
 use self::sources::{ExportTakedowns, describe_table};
 use crate::commands::input::InputFile;
@@ -53,7 +51,8 @@ pub(super) async fn restore_takedowns(
     let mut bar_count = 0;
     for takedowns in exports {
         let snapshot = table.pin().await?;
-        let outcome = restore_export(client, &table, &snapshot, takedowns).await;
+        let outcome =
+            restore_export(client, &table, description.id_type, &snapshot, takedowns).await;
         // If the release fails, the lease expires.
         let _ = snapshot.release().await;
         bar_count += outcome?;
@@ -65,17 +64,18 @@ pub(super) async fn restore_takedowns(
 async fn restore_export(
     client: &Client,
     table: &Table,
+    id_type: IdType,
     snapshot: &Snapshot,
     takedowns: ExportTakedowns,
 ) -> Result<usize> {
     let ExportTakedowns { exported, mut sources, related, is_target_related, is_omitted } =
         takedowns;
-    let mut plan = BarPlan::default();
+    let mut plan = BarPlan { id_type, ..BarPlan::default() };
     if !exported.is_empty() || related.iter().any(|(_, takedowns)| !takedowns.is_empty()) {
         plan.barred_ids = list_barred_ids(table).await?.0;
     }
     let existing_count = plan.barred_ids.len();
-    if let [id, ..] = plan.add_takedowns(snapshot, exported).await?[..] {
+    if let Some(id) = plan.add_takedowns(snapshot, exported).await?.first() {
         bail!("the export bars ID {id}, {ROW_CONFLICT_ADVICE}");
     }
     let mut messages = Vec::new();
@@ -83,10 +83,10 @@ async fn restore_export(
         let last_version = takedowns.first().map_or(0, |takedown| takedown.version);
         let (previous_count, name) = (plan.barred_ids.len(), describe_table(&source));
         let version = sources.entry(source.table_id).or_default();
-        match plan.add_takedowns(snapshot, takedowns).await?[..] {
+        match &plan.add_takedowns(snapshot, takedowns).await?[..] {
             [] => *version = last_version.max(*version),
             // Like any takedown in another table, it does not reach a copy that is visible already.
-            ref ids @ [id, ..] if is_target_related => messages.push(format!(
+            ids @ [id, ..] if is_target_related => messages.push(format!(
                 "{} rows of the table, such as ID {id}, stay although {name} bars them.",
                 ids.len()
             )),
@@ -123,9 +123,10 @@ const ROW_CONFLICT_ADVICE: &str = "but the table has a row with it; take such ro
 
 #[derive(Default)]
 struct BarPlan {
+    id_type: IdType,
     /// The IDs that the table bars, or will after the writes.
-    barred_ids: HashSet<i64>,
-    ids_by_reason: BTreeMap<String, Vec<i64>>,
+    barred_ids: HashSet<RowId>,
+    ids_by_reason: BTreeMap<String, Vec<RowId>>,
 }
 
 impl BarPlan {
@@ -133,20 +134,29 @@ impl BarPlan {
     async fn add_takedowns(
         &mut self,
         snapshot: &Snapshot,
-        takedowns: Vec<TakedownInfo>,
-    ) -> Result<Vec<i64>> {
-        let ids = takedowns.iter().flat_map(|takedown| &takedown.ids).copied();
-        let new_ids = ids.filter(|id| !self.barred_ids.contains(id)).collect_vec();
-        let mut row_ids = HashSet::<i64>::new();
-        for ids in new_ids.chunks(MAX_LISTED_IDS) {
-            let mut rows = snapshot.get(ids.to_vec()).columns([""; 0]).await?;
-            while let Some(batch) = rows.try_next().await? {
-                row_ids.extend(batch.column(0).as_primitive::<Int64Type>().values());
+        mut takedowns: Vec<TakedownInfo>,
+    ) -> Result<Vec<RowId>> {
+        let id_type = self.id_type;
+        for TakedownInfo { ids, .. } in &mut takedowns {
+            // The table may have another type, in which the rows' IDs have the same text.
+            if ids.get_type() != id_type {
+                let texts = ids.iter().map(RowIdRef::format_text).collect_vec();
+                *ids = RowIds::from_iter(texts.iter().map(String::as_str)).convert_to(id_type)?;
             }
         }
-        for TakedownInfo { reason, mut ids, .. } in takedowns {
-            ids.retain(|&id| !row_ids.contains(&id) && self.barred_ids.insert(id));
-            self.ids_by_reason.entry(reason).or_default().extend(ids);
+        let ids = takedowns.iter().flat_map(|takedown| takedown.ids.iter().map(RowIdRef::to_id));
+        let new_ids = ids.filter(|id| !self.barred_ids.contains(id)).collect_vec();
+        let mut row_ids = HashSet::new();
+        for ids in new_ids.chunks(MAX_LISTED_IDS) {
+            let mut rows = snapshot.get(RowIds::from_iter(ids)).columns([""; 0]).await?;
+            while let Some(batch) = rows.try_next().await? {
+                row_ids.extend(RowIds::from_array(batch.column(0)).iter().map(RowIdRef::to_id));
+            }
+        }
+        for TakedownInfo { reason, ids, .. } in takedowns {
+            let is_new = |id: &RowId| !row_ids.contains(id) && self.barred_ids.insert(id.clone());
+            let new_ids = ids.iter().map(RowIdRef::to_id).filter(is_new);
+            self.ids_by_reason.entry(reason).or_default().extend(new_ids);
         }
         Ok(row_ids.into_iter().sorted().collect())
     }
@@ -156,7 +166,7 @@ impl BarPlan {
         let writes = self.ids_by_reason.iter().flat_map(|(reason, ids)| {
             ids.chunks(MAX_LISTED_IDS).map(|ids| TakeDown {
                 table: snapshot.description().table.clone(),
-                ids: ids.to_vec(),
+                ids: ids.iter().collect(),
                 reason: reason.clone(),
                 request_id: None,
                 base_version: Some(snapshot.version()),
@@ -170,13 +180,13 @@ impl BarPlan {
 }
 
 /// Returns the IDs that `table` bars, and the version of its newest takedown or 0.
-async fn list_barred_ids(table: &Table) -> Result<(HashSet<i64>, u64)> {
+async fn list_barred_ids(table: &Table) -> Result<(HashSet<RowId>, u64)> {
     let (mut ids, mut last_version) = (HashSet::new(), 0);
     let mut pages = pin!(table.stream_takedowns(None, None));
     while let Some(page) = pages.try_next().await? {
         for takedown in page {
             last_version = takedown.version.max(last_version);
-            ids.extend(takedown.ids);
+            ids.extend(takedown.ids.iter().map(RowIdRef::to_id));
         }
     }
     Ok((ids, last_version))
