@@ -179,11 +179,17 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         k: int = 10,
         *,
         vector_ids: RowIds | None = None,
+        vector_column: str | None = None,
         min_score: float | None = None,
         **options: Unpack[ReadOptions],
     ) -> AsyncResult:
         """Find exactly the best `k` rows for each query, in rank order."""
-        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score}
+        fields = {
+            "k": k,
+            "vector_ids": vector_ids,
+            "vector_column": vector_column,
+            "min_score": min_score,
+        }
         return await self._read_rows(fields, options, vectors)
 
     async def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> AsyncResult:
@@ -253,6 +259,9 @@ class AsyncTable(_AsyncReader[Table]):
     list_erasures = _wrap_method(Table.list_erasures)
     _poll_erasure = _wrap_method(Table._poll_erasure)
     add_columns = _wrap_method(Table.add_columns)
+    add_vector_column = _wrap_method(Table.add_vector_column)
+    set_default_vector_column = _wrap_method(Table.set_default_vector_column)
+    drop_columns = _wrap_method(Table.drop_columns)
     restore_version = _wrap_method(Table.restore_version)
     describe = _wrap_method(Table.describe)
     list_versions = _wrap_method(Table.list_versions)

@@ -68,6 +68,7 @@ class Reader:
         k: int = 10,
         *,
         vector_ids: RowIds | None = None,
+        vector_column: str | None = None,
         min_score: float | None = None,
         **options: Unpack[ReadOptions],
     ) -> Result:
@@ -76,8 +77,16 @@ class Reader:
         The queries are `vectors`, which is one vector or a matrix with one in each row, or else the
         vectors of the rows `vector_ids`. Rows that score below `min_score` are omitted, and the
         result's `row_counts` has the number that remain for each query.
+
+        `vector_column` replaces the table's default. The search raises `InvalidArgumentError` if a
+        row that matches `where` has no vector in that column.
         """
-        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score}
+        fields = {
+            "k": k,
+            "vector_ids": vector_ids,
+            "vector_column": vector_column,
+            "min_score": min_score,
+        }
         return self._read_rows(fields, options, vectors)
 
     def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> Result:

@@ -111,6 +111,14 @@ class ColumnDefinition(TypedDict):
     type: str
 
 
+class VectorColumnDefinition(TypedDict):
+    """A column that can be searched."""
+
+    name: str
+    dimension: int
+    metric: Metric
+
+
 class RestoreInfo(TypedDict):
     """A `restore_version`, which replaced `from_version` with the rows of `to_version`."""
 
@@ -132,6 +140,7 @@ class TableDescription(TypedDict):
     vector_column: str
     dimension: int
     metric: Metric
+    vector_columns: list[VectorColumnDefinition]
     blob_columns: list[str]
     reference_columns: list[str]
     columns: list[ColumnDefinition]

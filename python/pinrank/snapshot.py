@@ -51,6 +51,7 @@ class Snapshot(Reader):
         *,
         partitions: int = 1,
         vector_ids: RowIds | None = None,
+        vector_column: str | None = None,
         min_score: float | None = None,
         where: str | None = None,
         columns: Sequence[str] | None = None,
@@ -61,7 +62,11 @@ class Snapshot(Reader):
         Reading the partitions in order gives the same rows as `search`.
         """
         fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
-        options = {"min_score": min_score, "exclude_takedowns": exclude_takedowns}
+        options = {
+            "vector_column": vector_column,
+            "min_score": min_score,
+            "exclude_takedowns": exclude_takedowns,
+        }
         return self._plan_read({**fields, **options}, partitions, vectors)
 
     def plan_scan(

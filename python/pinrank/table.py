@@ -23,6 +23,7 @@ from .records import (
     History,
     LeaseInfo,
     LostRows,
+    Metric,
     Retention,
     TableDescription,
     TableDisplay,
@@ -95,8 +96,8 @@ class Table(Reader):
     ) -> Commit:
         """Set the columns of `data` in the rows with its IDs, and leave other columns unchanged.
 
-        `data` has the ID column and any others except blobs. IDs without a row are listed in
-        `absent_ids`, or in `barred_ids` if they are taken down.
+        `data` has the ID column and any others. IDs without a row are listed in `absent_ids`,
+        or in `barred_ids` if they are taken down.
         """
         return self._commit_rows(
             "merge", data, _encode_conditions(base_version, table_id), request_id
@@ -297,21 +298,67 @@ class Table(Reader):
 
     def add_columns(
         self,
-        columns: pa.Schema | Mapping[str, pa.DataType],
+        columns: pa.Schema | Mapping[str, pa.DataType] | None = None,
         *,
+        blob_columns: Sequence[str] = (),
+        reference_columns: Sequence[str] = (),
         base_version: int | None = None,
         table_id: str | None = None,
         request_id: str | None = None,
     ) -> Commit:
-        """Append nullable columns without rewriting any file. Old versions keep their schema."""
-        column_types = _native.list_column_types(pa.schema(columns))
+        """Append nullable columns without rewriting any file. Old versions keep their schema.
+
+        `blob_columns` and `reference_columns` name new columns that need no type in `columns`.
+        """
+        column_types = _native.list_column_types(pa.schema(columns or {}))
         definitions = [{"name": name, "type": type_name} for name, type_name in column_types]
         return self._commit_action(
             "add_columns",
             _encode_conditions(base_version, table_id),
             request_id,
             columns=definitions,
+            blob_columns=blob_columns,
+            reference_columns=reference_columns,
         )
+
+    def add_vector_column(
+        self,
+        name: str,
+        dimension: int,
+        metric: Metric = "cosine",
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Append a vector column, which is null until `merge` or `upsert` sets it."""
+        conditions = _encode_conditions(base_version, table_id)
+        column = {"name": name, "dimension": dimension, "metric": metric}
+        return self._commit_action("add_vector_column", conditions, request_id, **column)
+
+    def set_default_vector_column(
+        self,
+        name: str,
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Have searches use column `name` by default. Every row must have a vector in it."""
+        conditions = _encode_conditions(base_version, table_id)
+        return self._commit_action("set_default_vector_column", conditions, request_id, name=name)
+
+    def drop_columns(
+        self,
+        columns: Sequence[str],
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Remove columns from later versions. Compaction then frees their values."""
+        conditions = _encode_conditions(base_version, table_id)
+        return self._commit_action("drop_columns", conditions, request_id, columns=columns)
 
     def restore_version(
         self,

@@ -346,3 +346,22 @@ def test_etcd_recovers_after_a_finalization_with_a_host_of_the_previous_release(
         assert_rows_equal(read_sorted_rows(pinrank.connect(hosts.urls, token=hosts.token)), PHOTOS)
     finally:
         hosts.stop_hosts(hosts.processes)
+
+
+def test_new_kinds_of_columns_wait_for_the_finalization(cluster):
+    for index in range(4):
+        replace_node(cluster, index, BINARY_PATH)
+    table = create_table(cluster.connect_client(), "columns", PHOTOS)
+    calls = [
+        lambda: table.add_vector_column("new", 2),
+        lambda: table.set_default_vector_column("embedding"),
+        lambda: table.add_columns(blob_columns=["thumbnail"]),
+        lambda: table.merge(PHOTOS.select(["id", "image"])),
+        lambda: table.drop_columns(["caption"]),
+    ]
+    for call in calls:
+        with pytest.raises(pinrank.InvalidArgumentError, match="upgrade finalize"):
+            call()
+    assert table.describe()["version"] == 1
+    wait_until(lambda: run_command(cluster, "upgrade", "finalize").returncode == 0)
+    assert [call().version for call in calls] == [2, 3, 4, 5, 6]

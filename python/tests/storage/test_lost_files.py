@@ -214,3 +214,27 @@ def test_rows_that_precede_a_lost_compaction_are_not_discarded(cluster):
         table.restore_version(compacted_version)
     run_runbook(cluster, "lost-files.md", heading, 1, **variables)
     assert read_rows(table)["image"].to_pylist() == ROWS[1:]["image"].to_pylist()
+
+
+def test_lost_segment_with_missing_vectors_and_dropped_columns_is_rewritten(cluster):
+    rows = ROWS.drop_columns("image")
+    table = cluster.write_to_worker(
+        1, lambda: cluster.client.create_table("photos", rows[:1000], vector_column="embedding")
+    )
+    table.add_vector_column("new", 2)
+    table.add_vector_column("dropped", 2)
+    table.drop_columns(["caption", "dropped"])
+    table.compact()
+    vectors = [None if row_id % 3 == 0 else [1.0, row_id] for row_id in range(1000, 3000)]
+    added = rows[1000:].drop_columns("caption").append_column("new", [vectors])
+    cluster.write_to_worker(2, lambda: table.upsert(added))
+    cluster.destroy_worker(2)
+    cluster.client.declare_node_destroyed(cluster.node_ids[2])
+    directories = [Path(cluster.nodes[index]["data_dir"], "files") for index in (1, 3, 4)]
+    vector = ROWS["embedding"][1000].values.to_numpy().tobytes()
+    wait_until(lambda: find_files(directories, vector) and table.list_lost_rows() == [])
+    wait_until(
+        lambda: table.collect_garbage() and cluster.client.get_status()["state"] == "healthy"
+    )
+    cluster.restart_search_node()
+    assert table.get(range(1000, 3000), columns=["*"]).to_arrow().to_pylist() == added.to_pylist()

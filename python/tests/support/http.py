@@ -14,6 +14,12 @@ def post_search(cluster, table, token=None, **body):
     return requests.post(url, json=body, headers=headers, timeout=120, stream=True)
 
 
+def post_action(cluster, action, token=None, **body):
+    headers = {"authorization": f"Bearer {token or cluster.token}"}
+    url = f"{cluster.nodes[0]['http']}/v1/actions/{action}"
+    return requests.post(url, json=body, headers=headers, timeout=120)
+
+
 def read_request_memory(cluster, consumer):
     """Return the bytes of the node's memory pool that `consumer` holds."""
     metrics = requests.get(f"{cluster.nodes[0]['http']}/metrics", timeout=120).text

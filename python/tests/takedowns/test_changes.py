@@ -19,7 +19,7 @@ from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_ph
 from support.http import post_search
 from support.oracle import assert_rows_equal, search_rows
 
-COLUMNS = ["embedding", "caption", "agency_id", "image"]
+COLUMNS = ["embedding", "caption", "agency_id", "image", "second", "thumbnail"]
 
 
 def open_as_reader(cluster, client, name):
@@ -67,15 +67,81 @@ def send_random_write(table, rng):
     write()
 
 
+def send_column_write(table, rng):
+    """Change the second vector column, the thumbnails or the default, or drop a third column."""
+    photos = generate_photos(rng.choice([3, 150]), rng.randrange(150), seed=rng.randrange(10**6))
+    vectors = [None if rng.random() < 0.1 else row[:3] for row in photos["embedding"].to_pylist()]
+    rows = pa.table({"id": photos["id"], "second": vectors, "thumbnail": photos["image"]})
+
+    def change_default():
+        ids = get_ids(table.scan(where="second IS NULL", columns=[]).to_arrow())
+        table.merge({"id": [*ids, -1], "second": [[1.0, row_id, 0.0] for row_id in [*ids, -1]]})
+        table.set_default_vector_column("second")
+        table.set_default_vector_column("embedding")
+
+    def drop_column():
+        table.add_vector_column("third", 8)
+        table.merge(pa.table({"id": photos["id"], "third": photos["embedding"]}))
+        table.drop_columns(["third"])
+
+    write = rng.choice(
+        [
+            lambda: table.merge(rows.select(["id", "second"])),
+            lambda: table.merge(rows.select(["id", "thumbnail"])),
+            lambda: table.upsert(photos.append_column("second", rows["second"])),
+            lambda: table.update({"second": None}, where=f"agency_id = {rng.randrange(10)}"),
+            change_default,
+            drop_column,
+        ]
+    )
+    write()
+
+
+def prepare_columns(table):
+    """Give the table `COLUMNS` and its first default, whichever version a restore has chosen."""
+    description = table.describe()
+    names = [column["name"] for column in description["columns"]]
+    if "second" not in names:
+        table.add_vector_column("second", 3, "l2")
+    if "thumbnail" not in names:
+        table.add_columns(blob_columns=["thumbnail"])
+    if "third" in names:
+        table.drop_columns(["third"])
+    if description["vector_column"] != "embedding":
+        table.set_default_vector_column("embedding")
+
+
+def check_searches(table, rows):
+    """Compare a search of each vector column with brute force on `rows`, a downstream copy."""
+    for name, dimension, metric in [("embedding", 8, "dot"), ("second", 3, "l2")]:
+        filled = [row for row in rows.values() if row[name] is not None]
+        schema = pa.schema({"id": pa.int64(), "embedding": pa.list_(pa.float32(), dimension)})
+        vectors = pa.table(
+            [[row["id"] for row in filled], [row[name] for row in filled]], schema=schema
+        )
+        queries = [query[:dimension] for query in QUERIES]
+        options = {"vectors": queries, "vector_column": name, "columns": []}
+        if len(filled) < len(rows):
+            with pytest.raises(pinrank.InvalidArgumentError, match="without a vector"):
+                table.search(**options)
+            options["where"] = f"{name} IS NOT NULL"
+        assert_rows_equal(
+            table.search(**options).to_arrow(), search_rows(vectors, queries, 10, metric)
+        )
+
+
 def test_replaying_the_feed_gives_the_table(private_cluster):
     """One consumer has values, and copies the table after a gap. The other has only IDs."""
     client, rng = private_cluster.connect_client(), random.Random(0)
     table = create_table(client, "photos", PHOTOS)
+    column_rng = random.Random(1)
     reader, _ = open_as_reader(private_cluster, client, "photos")
     copy, start, id_copy, id_start = {}, {"from_version": 0}, {}, {"from_version": 0}
     for round_index in range(12):
         for _ in range(6):
             send_random_write(table, rng)
+            prepare_columns(table)
+            send_column_write(table, column_rng)
         if round_index in (4, 8):
             table.upsert(generate_photos(1, first_id=1000 + round_index))
             table.erase([1000 + round_index, rng.randrange(300)], wait=True)
@@ -89,6 +155,7 @@ def test_replaying_the_feed_gives_the_table(private_cluster):
         if cursor := replay_changes(copy, changes):
             start = {"cursor": cursor}
         assert copy == expected
+        check_searches(reader, copy)
         if cursor := replay_changes(id_copy, reader.changes(**id_start).to_arrow()):
             id_start = {"cursor": cursor}
         assert id_copy.keys() == expected.keys()

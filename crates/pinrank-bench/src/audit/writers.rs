@@ -312,7 +312,15 @@ pub(super) async fn send_mutation(
         Mutation::AddColumns(columns) => {
             let columns = columns.iter().map(|column| column.create_definition()).collect();
             client
-                .call_action(&AddColumns { table, columns, request_id, base_version, table_id })
+                .call_action(&AddColumns {
+                    table,
+                    columns,
+                    request_id,
+                    base_version,
+                    table_id,
+                    blob_columns: Vec::new(),
+                    reference_columns: Vec::new(),
+                })
                 .await
         }
         &Mutation::Restore(version) => {

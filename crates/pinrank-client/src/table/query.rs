@@ -81,6 +81,12 @@ impl Query {
         self
     }
 
+    /// Has a search use the vector column `name` instead of the table's default.
+    pub fn vector_column(mut self, name: impl Into<String>) -> Self {
+        self.request.vector_column = Some(name.into());
+        self
+    }
+
     /// Returns the number of rows in the whole result, without reading any.
     pub async fn count_rows(self) -> Result<u64> {
         Ok(self.limit(0).await?.row_counts().iter().sum())

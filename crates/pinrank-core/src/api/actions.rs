@@ -528,8 +528,68 @@ define_actions! {
     "add_columns", Write, Deduplicated: AddColumns {
         /// The table's name.
         pub table: String,
-        /// The columns to append.
+        /// The narrow columns to append.
+        #[serde(default)]
         pub columns: Vec<ColumnDefinition>,
+        /// The blob columns to append. One that `columns` has too must be binary there.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub blob_columns: Vec<String>,
+        /// The same for reference columns.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub reference_columns: Vec<String>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if the schema has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
+    } -> Acknowledgment;
+
+    /// Appends a vector column, which is null until a write sets it.
+    "add_vector_column", Write, Deduplicated: AddVectorColumn {
+        /// The table's name.
+        pub table: String,
+        /// The column's name.
+        pub name: String,
+        /// The number of components in a vector.
+        pub dimension: usize,
+        /// The similarity measure.
+        #[serde(default)]
+        pub metric: Metric,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if the schema has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
+    } -> Acknowledgment;
+
+    /// Chooses the column that searches use unless they name another. Every row must have its vector.
+    "set_default_vector_column", Admin, Deduplicated: SetDefaultVectorColumn {
+        /// The table's name.
+        pub table: String,
+        /// The column's name.
+        pub name: String,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if the schema has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
+    } -> Acknowledgment;
+
+    /// Removes columns from later versions. Compaction then frees their values.
+    "drop_columns", Admin, Deduplicated: DropColumns {
+        /// The table's name.
+        pub table: String,
+        /// The columns' names.
+        pub columns: Vec<String>,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
         /// Refuses the write with `CONFLICT` if the schema has changed since this version.
@@ -761,13 +821,16 @@ pub struct CreateTable {
     pub table: String,
     /// The ID column. The default is `id`.
     pub id_column: Option<String>,
-    /// The vector column.
+    /// The default vector column.
     pub vector_column: String,
     /// The vector length. The default comes from the column's type, or else from the first row.
     pub dimension: Option<usize>,
     /// The similarity measure.
     #[serde(default)]
     pub metric: Metric,
+    /// The list columns that can be searched too. They are nullable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_vector_columns: Vec<VectorColumnDefinition>,
     /// The binary columns to store in packs.
     #[serde(default)]
     pub blob_columns: Vec<String>,

@@ -115,12 +115,15 @@ pub struct TableDescription {
     /// The type of the IDs. It is omitted for integers.
     #[serde(default, skip_serializing_if = "is_integer")]
     pub id_type: IdType,
-    /// The vector column.
+    /// The default vector column.
     pub vector_column: String,
-    /// The vector length.
+    /// Its vector length.
     pub dimension: usize,
-    /// The similarity measure.
+    /// Its similarity measure.
     pub metric: Metric,
+    /// All vector columns, the default one included.
+    #[serde(default)]
+    pub vector_columns: Vec<VectorColumnDefinition>,
     /// The columns stored in packs.
     pub blob_columns: Vec<String>,
     /// Those of `blob_columns` that hold references to objects outside the cluster.
@@ -159,6 +162,19 @@ pub struct RestoreInfo {
     pub from_version: u64,
     /// The version whose rows were restored.
     pub to_version: u64,
+}
+
+/// A column that can be searched.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VectorColumnDefinition {
+    /// The column's name.
+    pub name: String,
+    /// The number of components in a vector.
+    pub dimension: usize,
+    /// The similarity measure.
+    #[serde(default)]
+    pub metric: Metric,
 }
 
 /// The outcome of a compaction.

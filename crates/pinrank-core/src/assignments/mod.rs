@@ -66,7 +66,7 @@ fn parse_value(schema: &TableSchema, index: usize, value: &Value) -> Result<Arra
     let is_blob = schema.blob_columns().contains(&index);
     if is_blob && !value.is_null() {
         return Err(Error::invalid_argument(
-            "an update can only set a blob to null: use an upsert",
+            "an update can only set a blob to null: use a merge or an upsert",
         ));
     }
     let field = schema.arrow_schema().field(index);

@@ -9,10 +9,14 @@ use super::types::{
     create_blob_field, create_narrow_field, create_reference_field, create_vector_field,
 };
 use super::{Roles, VectorColumn, add_column_context, validate_names};
-use crate::{Error, Metric, Result, TableSchema};
+use crate::api::VectorColumnDefinition;
+use crate::{Error, Result, TableSchema};
 
 /// Each one costs a search node its own scan structures.
 pub const MAX_VECTOR_COLUMN_COUNT: usize = 8;
+
+/// The metadata of a dropped field: the version that dropped it, a space, and its former name.
+const DROP_KEY: &str = "pinrank.dropped";
 
 impl TableSchema {
     /// Returns this schema with `fields` appended as narrow columns. They must be nullable.
@@ -48,18 +52,28 @@ impl TableSchema {
     }
 
     /// Returns this schema with a nullable vector column appended.
-    pub fn add_vector_column(&self, name: &str, dimension: usize, metric: Metric) -> Result<Self> {
-        let field = Field::new(name, DataType::new_list(DataType::Float32, true), true);
-        self.add_columns(&[field])?.declare_vector_column(name, Some(dimension), metric)
+    pub fn add_vector_column(&self, column: &VectorColumnDefinition) -> Result<Self> {
+        let field = Field::new(&column.name, DataType::new_list(DataType::Float32, true), true);
+        self.add_columns(&[field])?.declare_vector_column(column)
     }
 
-    /// Makes the narrow column `name` a nullable vector column. No segment may have that column yet.
-    pub fn declare_vector_column(
-        &self,
-        name: &str,
-        dimension: Option<usize>,
-        metric: Metric,
-    ) -> Result<Self> {
+    /// Makes narrow list columns nullable vector columns. No segment may have them yet.
+    pub fn with_vector_columns(self, columns: &[VectorColumnDefinition]) -> Result<Self> {
+        columns.iter().try_fold(self, |schema, column| schema.declare_vector_column(column))
+    }
+
+    /// Returns the definitions of [`Self::list_vector_columns`].
+    pub fn describe_vector_columns(&self) -> Vec<VectorColumnDefinition> {
+        let describe = |VectorColumn { index, dimension, metric }| VectorColumnDefinition {
+            name: self.get_column_name(index).to_owned(),
+            dimension,
+            metric,
+        };
+        self.list_vector_columns().map(describe).collect()
+    }
+
+    fn declare_vector_column(&self, column: &VectorColumnDefinition) -> Result<Self> {
+        let VectorColumnDefinition { ref name, dimension, metric } = *column;
         let (index, (mut fields, mut roles)) = (self.find_column(name)?, self.copy_parts());
         let field = if !self.is_narrow_column(index) {
             Err(Error::invalid_argument("it is an ID, vector or blob column already"))
@@ -68,7 +82,7 @@ impl TableSchema {
                 "a table may have {MAX_VECTOR_COLUMN_COUNT} vector columns; drop one first"
             )))
         } else {
-            create_vector_field(&fields[index], dimension)
+            create_vector_field(&fields[index], Some(dimension))
         };
         let field = field.map_err(|error| add_column_context(error, &fields[index]))?;
         roles.vector_columns.push(VectorColumn::from_field(index, &field, metric)?);
@@ -88,9 +102,9 @@ impl TableSchema {
         Self::from_fields(fields, Roles { default_vector_column: index, ..roles })
     }
 
-    /// Returns this schema without the columns `names`, whose names become free. They read as the type
-    /// `Null`, except that a blob column keeps its handles, by which an erasure finds the blobs.
-    pub fn drop_columns(&self, names: &[String]) -> Result<Self> {
+    /// Returns the schema of `version`, which drops the columns `names` and frees those names. They read as
+    /// the type `Null`, except that a blob column keeps its handles, by which an erasure finds the blobs.
+    pub fn drop_columns(&self, names: &[String], version: u64) -> Result<Self> {
         if names.is_empty() {
             return Err(Error::invalid_argument("the list of columns to drop is empty"));
         }
@@ -104,7 +118,7 @@ impl TableSchema {
             } else if roles.dropped_columns.contains(&index) {
                 "the name is repeated"
             } else {
-                fields[index] = self.create_dropped_field(index, &fields);
+                fields[index] = self.create_dropped_field(index, &fields, version);
                 roles.dropped_columns.push(index);
                 continue;
             };
@@ -115,15 +129,27 @@ impl TableSchema {
         Self::from_fields(fields, roles)
     }
 
-    fn create_dropped_field(&self, index: usize, fields: &[FieldRef]) -> FieldRef {
+    fn create_dropped_field(&self, index: usize, fields: &[FieldRef], version: u64) -> FieldRef {
         let mut name = format!("_dropped_{index}");
         while fields.iter().any(|field| *field.name() == name) {
             name.push('_');
         }
-        Arc::new(match self.blob_columns.contains(&index) {
+        let mut field = match self.blob_columns.contains(&index) {
             true => Field::clone(&fields[index]).with_name(name).with_nullable(true),
             false => Field::new(name, DataType::Null, true),
-        })
+        };
+        let drop = format!("{version} {}", fields[index].name());
+        field.metadata_mut().insert(DROP_KEY.to_owned(), drop);
+        Arc::new(field)
+    }
+
+    /// Returns the last version that has dropped a column called `name`.
+    pub fn find_drop_version(&self, name: &str) -> Option<u64> {
+        let find_version = |&index: &usize| {
+            let drop = self.arrow_schema.field(index).metadata().get(DROP_KEY)?;
+            drop.split_once(' ').filter(|(_, dropped_name)| *dropped_name == name)?.0.parse().ok()
+        };
+        self.dropped_columns.iter().filter_map(find_version).max()
     }
 
     /// Returns whether this schema differs from `base` only by appended columns. Rows that are valid

@@ -50,6 +50,11 @@ struct SourceReader<'a> {
 
 impl<'a> SourceReader<'a> {
     fn gather_array(&mut self, data_type: &DataType, runs: &[Run]) -> Result<ArrayData> {
+        // The type of a dropped column has a node, and no buffer.
+        if data_type.is_null() {
+            self.node_index += 1;
+            return Ok(ArrayData::new_null(data_type, count_values(runs)));
+        }
         let builder = ArrayData::builder(data_type.clone())
             .len(count_values(runs))
             .null_bit_buffer(self.gather_validity(runs)?);
@@ -226,6 +231,7 @@ mod tests {
         let [key, value] = [("keys", false), ("values", true)]
             .map(|(name, is_nullable)| Field::new(name, DataType::Utf8, is_nullable));
         let nested_types = [
+            DataType::Null,
             DataType::List(create_item(record.clone())),
             DataType::LargeList(create_item(DataType::List(create_item(DataType::Boolean)))),
             DataType::FixedSizeList(create_item(DataType::Float32), 3),
@@ -242,6 +248,7 @@ mod tests {
         let (length, number) = (random.random_range(0..4), random.random::<i8>());
         let mut create_child = |field: &Field| create_value(field.data_type(), null_share, random);
         match data_type {
+            DataType::Null => Value::Null,
             DataType::Boolean => json!(number > 0),
             DataType::Utf8 | DataType::LargeUtf8 => json!(format!("é{number}").repeat(length)),
             DataType::Binary => json!(format!("{number:02x}").repeat(length)),

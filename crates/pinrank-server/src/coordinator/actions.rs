@@ -15,13 +15,16 @@ use crate::status;
 
 const DEFAULT_LEASE_TTL_SECONDS: u64 = 60;
 /// The actions that only make one commit, whose evidence the writer stores.
-const COMMIT_ACTION_NAMES: [&str; 6] = [
+const COMMIT_ACTION_NAMES: [&str; 9] = [
     Delete::NAME,
     Update::NAME,
     TakeDown::NAME,
     LiftTakedown::NAME,
     RestoreVersion::NAME,
     AddColumns::NAME,
+    AddVectorColumn::NAME,
+    SetDefaultVectorColumn::NAME,
+    DropColumns::NAME,
 ];
 
 impl Coordinator {
@@ -35,7 +38,7 @@ impl Coordinator {
     ) -> Result<Vec<u8>> {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
-        let write_as = |caller: &Caller| writer.with_token(caller.token_id);
+        let write_as = |caller: &Caller| self.create_writer(caller);
         let mut merge_permit = None;
         if name == Merge::NAME {
             context.authenticator.authorize_header(authorization, Merge::ROLE)?;
@@ -94,6 +97,9 @@ impl Coordinator {
             ListRelatedTables(action, caller) => self.list_related_tables(action, caller).await,
             RestoreVersion(action, caller) => write_as(caller).restore_version(action).await,
             AddColumns(action, caller) => write_as(caller).add_columns(action).await,
+            AddVectorColumn(action, caller) => write_as(caller).add_vector_column(action).await,
+            SetDefaultVectorColumn(action, caller) => write_as(caller).set_default_vector_column(action).await,
+            DropColumns(action, caller) => write_as(caller).drop_columns(action).await,
             Compact(action) in table => Ok(Compacted { version: writer.compact(table, action.purge).await? }),
             ListLostRows(action) in table => writer.list_lost_rows(table, action.page_token).await,
             DiscardLostRows(action, caller) in table => write_as(caller).discard_lost_rows(table, action.max_row_count).await,
@@ -206,7 +212,7 @@ impl Coordinator {
         let selector = action.version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
         let pin = tables.pin_selected_table(table, selector).await?;
         let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
-        let get_name = |index: &usize| schema.arrow_schema().field(*index).name().clone();
+        let get_name = |index| schema.get_column_name(index).to_owned();
         let (retention, display, restores) = tokio::try_join!(
             tables.get_retention(snapshot.id.table_id),
             tables.read_display(snapshot),
@@ -223,18 +229,17 @@ impl Coordinator {
             row_count: snapshot.summary.row_count,
             deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),
             segment_count: snapshot.segments.len(),
-            id_column: get_name(&schema.id_column()),
+            id_column: get_name(schema.id_column()),
             id_type: schema.id_type(),
-            vector_column: get_name(&schema.vector_column()),
+            vector_column: get_name(schema.vector_column()),
             dimension: schema.dimension(),
             metric: schema.metric(),
-            blob_columns: schema.blob_columns().iter().map(get_name).collect(),
+            vector_columns: schema.describe_vector_columns(),
+            blob_columns: schema.list_blob_columns().map(get_name).collect(),
             reference_columns: schema.list_reference_columns(),
             columns: schema
-                .arrow_schema()
-                .fields()
-                .iter()
-                .map(|field| describe_column(field))
+                .list_columns()
+                .map(|index| describe_column(schema.arrow_schema().field(index)))
                 .collect(),
         })
     }

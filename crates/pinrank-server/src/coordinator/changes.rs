@@ -14,7 +14,7 @@ use pinrank_core::api::{
 use pinrank_core::decoded_size::count_null_row_bits;
 use pinrank_core::{Error, IdType, Result, RowIds};
 use pinrank_rpc::Caller;
-use pinrank_table::{SnapshotSelector, TableSelector};
+use pinrank_table::{SnapshotSelector, TableSelector, parse_cursor_version};
 
 use super::{Coordinator, Reservation};
 
@@ -57,8 +57,32 @@ impl Coordinator {
         let (ids, columns) = (Some(RowIds::default()), Some(columns));
         let read = ReadRequest { table, table_id, version, ids, columns, ..ReadRequest::default() };
         let schema = create_schema(&self.describe_result(caller, read).await?.schema(), &page)?;
+        if version.is_some() {
+            self.check_replaced_columns(&request, &schema).await?;
+        }
         let (coordinator, caller, request) = (self.clone(), caller.clone(), Arc::new(request));
         Ok((ChangeFeed { coordinator, caller, request, schema, reservation }, page))
+    }
+
+    /// Refuses a column that has taken the name of one that the feed's versions drop. No row of the feed
+    /// would clear the former values.
+    async fn check_replaced_columns(&self, request: &ReadChanges, schema: &Schema) -> Result<()> {
+        let start = request.cursor.as_deref().map(parse_cursor_version).transpose()?;
+        let table = TableSelector { name: &request.table, table_id: request.table_id };
+        let selector =
+            request.to_version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
+        let pin = self.context.tables.pin_selected_table(table, selector).await?;
+        for name in schema.fields()[FEED_COLUMN_COUNT..].iter().map(|field| field.name()) {
+            if let Some(version) = pin.snapshot().schema.find_drop_version(name)
+                && Some(version) > start.or(request.from_version)
+            {
+                return Err(Error::snapshot_expired(format!(
+                    "column '{name}' was dropped in version {version} and added again; copy the table \
+                     again, or omit the column"
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn read_change_page(

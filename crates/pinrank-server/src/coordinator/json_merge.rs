@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat;
-use arrow::datatypes::{Field, Int64Type};
+use arrow::datatypes::{DataType, Field, Int64Type};
 use futures::{Stream, stream};
 use itertools::Itertools;
 use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, WriteRows};
@@ -80,9 +80,14 @@ impl JsonRows {
         })
     }
 
-    fn list_fields(&self) -> Result<Vec<&Field>> {
-        let schema = &self.schema;
-        let find_field = |name: &String| Ok(schema.arrow_schema().field(schema.find_column(name)?));
+    fn list_fields(&self) -> Result<Vec<Field>> {
+        let find_field = |name: &String| {
+            let index = self.schema.find_column(name)?;
+            Ok(match self.schema.is_reference_column(index) {
+                true => Field::new(name, DataType::Utf8, true),
+                false => self.schema.arrow_schema().field(index).clone(),
+            })
+        };
         self.rows[0].keys().map(find_field).collect()
     }
 
@@ -152,7 +157,7 @@ impl JsonRows {
 
 #[cfg(test)]
 mod tests {
-    use arrow::datatypes::{DataType, Schema};
+    use arrow::datatypes::Schema;
     use futures::TryStreamExt;
     use pinrank_core::Metric;
     use serde_json::json;

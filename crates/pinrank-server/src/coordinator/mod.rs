@@ -18,6 +18,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pinrank_catalog::FormatLevel;
 use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
 use pinrank_core::{CommitId, Error, Result, TableSchema, TokenId};
@@ -154,8 +155,7 @@ impl Coordinator {
             ready(reserve_uncommitted_rows(&mut memory, row_count).map(|()| batch))
         });
         let batches = self.guard_input(caller, batches);
-        let writer = self.writer.with_token(caller.token_id);
-        let writer = writer.with_reference_grant(caller.limits.get_reference_grant());
+        let writer = self.create_writer(caller);
         let acknowledgment = match command {
             WriteCommand::Create(definition) => {
                 let creation = self.create_table(&writer, definition, call_id, schema, batches);
@@ -175,6 +175,11 @@ impl Coordinator {
         Ok(acknowledgment)
     }
 
+    fn create_writer(&self, caller: &Caller) -> TableWriter {
+        let writer = self.writer.with_token(caller.token_id);
+        writer.with_reference_grant(caller.limits.get_reference_grant())
+    }
+
     async fn create_table(
         &self,
         writer: &TableWriter,
@@ -189,10 +194,17 @@ impl Coordinator {
             vector_column,
             dimension,
             metric,
+            other_vector_columns,
             blob_columns,
             reference_columns,
             request_id,
         } = definition;
+        if !other_vector_columns.is_empty() {
+            let catalog = self.context.tables.catalog();
+            catalog
+                .require_format_level(FormatLevel::RELEASE_0_3, "a second vector column")
+                .await?;
+        }
         let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0)).fuse();
         let first_batch = batches.try_next().await?;
         let dimension = dimension
@@ -206,7 +218,8 @@ impl Coordinator {
             metric,
             &blob_columns,
             &reference_columns,
-        )?;
+        )?
+        .with_vector_columns(&other_vector_columns)?;
         let batches = stream::iter(first_batch.map(Ok)).chain(batches);
         let retention = self.fetch_default_retention().await?;
         writer.create_table(&table, Arc::new(schema), retention, batches, request_id, call_id).await

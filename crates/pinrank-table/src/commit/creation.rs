@@ -252,6 +252,11 @@ fn hash_definition(schema: &TableSchema) -> Fingerprint {
         fingerprint.add_parameter("nullable", &(field.name(), field.is_nullable()));
         fingerprint.add_parameter("column", &(field.name(), field.data_type().to_string(), roles));
     }
+    for column in
+        schema.list_vector_columns().filter(|column| column.index != schema.vector_column())
+    {
+        fingerprint.add_parameter("vector column", &(column.index, column.metric));
+    }
     for name in schema.list_reference_columns() {
         fingerprint.add_parameter("reference column", &name);
     }

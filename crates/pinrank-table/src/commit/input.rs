@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
+use pinrank_catalog::FormatLevel;
 use pinrank_core::api::{Acknowledgment, ImportChunk, WriteRows};
 use pinrank_core::{ErrorCode, Result, TableSchema};
 
@@ -120,21 +121,32 @@ impl TableWriter {
         }
         let blocklist = InputCheck::new(tables, &write.table, table_id, &pin.blocklist).await?;
         drop(pin);
-        // A small merge stores no file.
-        if let InputKind::Upsert(_) = kind {
+        let mut batches = Box::pin(open_batches(schema.clone()).peekable());
+        let mut merges_blobs = false;
+        if !matches!(kind, InputKind::Upsert(_)) {
+            batches.as_mut().peek().await;
+            let mut blob_names =
+                schema.list_blob_columns().map(|index| schema.get_column_name(index));
+            let names = column_names.get().map_or(&[][..], Vec::as_slice);
+            merges_blobs = blob_names.any(|blob_name| names.iter().any(|name| name == blob_name));
+        }
+        if merges_blobs {
+            let feature = "a merge of a blob column";
+            tables.catalog().require_format_level(FormatLevel::RELEASE_0_3, feature).await?;
+        }
+        // A small merge of other columns stores no file.
+        if merges_blobs || matches!(kind, InputKind::Upsert(_)) {
             tables.storage().check_upload_access().await?;
         }
-        let batches = open_batches(schema.clone());
         let mut reader =
             InputReader::new(schema.clone(), Some(blocklist), tables.upload_budget(), batches);
+        reader.fills_placeholders = merges_blobs;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
-            InputKind::Upsert(_) => {
-                stage_rows(&upload, &mut reader).await.map(|all| segments = all)
-            }
-            InputKind::Merge | InputKind::UntypedMerge => {
+            InputKind::Merge | InputKind::UntypedMerge if !merges_blobs => {
                 stage_values(&upload, &mut reader).await.map(|all| values = all)
             }
+            _ => stage_rows(&upload, &mut reader).await.map(|all| segments = all),
         };
         if let Err(error) = staging {
             // A client that ends its stream early repeats the write under the same request ID.
@@ -158,6 +170,13 @@ impl TableWriter {
             InputKind::Upsert(_) => {
                 Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
             }
+            _ if merges_blobs => Mutation::MergeBlobs(Input {
+                schema,
+                columns,
+                chunks: segments,
+                barred_ids,
+                ticket,
+            }),
             InputKind::Merge | InputKind::UntypedMerge => {
                 Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
             }

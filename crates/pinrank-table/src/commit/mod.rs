@@ -12,6 +12,7 @@
 //! nodes may commit to one table. It also compares the `fence` that a refusal leaves.
 
 mod change;
+mod column_change;
 mod creation;
 mod draft;
 mod execution;

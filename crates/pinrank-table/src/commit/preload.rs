@@ -11,6 +11,7 @@ use pinrank_rpc::trace::{continue_request, measure_phase};
 use tokio::time::timeout;
 
 use super::change::Change;
+use super::column_change::ColumnChange;
 use super::{Mutation, TableWriter, metrics};
 use crate::{LogEntry, SegmentRef, ShardId, Snapshot};
 
@@ -104,6 +105,19 @@ impl TableWriter {
         snapshot: &Arc<Snapshot>,
         preloaded_files: &mut HashSet<FileId>,
     ) -> Result<()> {
+        if let Mutation::ChangeColumns(change @ ColumnChange::AddVectorColumn(_)) =
+            &*change.request.mutation
+        {
+            // From now on, every row counts with the new column.
+            let (schema, segments) =
+                (change.apply_to(&snapshot.schema, 0)?, list_compacted_segments(snapshot));
+            self.context.preloader.locate_shards().await;
+            return self
+                .context
+                .preloader
+                .check_capacity(snapshot.id.table_id, &schema, &[], &segments)
+                .await;
+        }
         if !change.may_add_files() {
             return Ok(());
         }
@@ -111,7 +125,7 @@ impl TableWriter {
         self.context.preloader.locate_shards().await;
         let (mutation, entry) =
             (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
-        if matches!(mutation, Mutation::Merge(_)) {
+        if matches!(mutation, Mutation::Merge(_) | Mutation::MergeBlobs(_)) {
             measure_phase("capacity", Box::pin(self.check_merge_capacity(snapshot, &entry)))
                 .await?;
         }
@@ -144,7 +158,7 @@ impl TableWriter {
                     .await?;
                 true
             }
-            Mutation::Merge(_) | Mutation::Update { .. }
+            Mutation::Merge(_) | Mutation::MergeBlobs(_) | Mutation::Update { .. }
                 if count_rows(&entry.added_segments) > MAX_UNCHECKED_ROW_COUNT =>
             {
                 self.check_copy_capacity(snapshot, entry).await?;

@@ -9,6 +9,7 @@ use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::column_change::ColumnChange;
 use super::idempotency::request_log::{RequestId, RequestKey};
 use crate::TableSelector;
 use crate::compaction::PurgeStep;
@@ -131,6 +132,11 @@ pub(crate) enum Mutation {
     Purge(PurgeStep),
     /// Deletes rows that need a lost file. A node of release 0.2.0 cannot decode it.
     DiscardLostRows(RowDiscard),
+    /// A node of release 0.2.0 cannot decode it.
+    ChangeColumns(ColumnChange),
+    /// A merge with a blob column. Its segments hold the input, and are added without a live row, so
+    /// that compaction accounts for the blobs that no row takes. A node of release 0.2.0 cannot decode it.
+    MergeBlobs(Input<StagedSegment>),
 }
 
 /// How a write is scheduled.
@@ -153,7 +159,7 @@ impl Mutation {
     pub(super) fn get_name(&self) -> &'static str {
         match self {
             Self::Upsert(_) => "upsert",
-            Self::Merge(_) => "merge",
+            Self::Merge(_) | Self::MergeBlobs(_) => "merge",
             Self::Update { .. } => "update",
             Self::Delete { .. } => "delete",
             Self::TakeDown { .. } => "take_down",
@@ -166,13 +172,16 @@ impl Mutation {
             Self::DiscardLostRows(_) => "discard_lost_rows",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
+            Self::ChangeColumns(change) => change.get_name(),
         }
     }
 
     /// Returns the number of IDs, if the write lists its rows.
     pub(super) fn count_ids(&self) -> Option<usize> {
         match self {
-            Self::Upsert(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
+            Self::Upsert(input) | Self::MergeBlobs(input) => {
+                Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum())
+            }
             Self::Merge(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
             _ => self.get_selected_ids().map(RowIds::len),
         }
@@ -210,7 +219,7 @@ impl Mutation {
             }
             Self::Delete { .. } => WriteClass::SmallDelete,
             Self::TakeDown { .. } => WriteClass::SmallTakedown,
-            Self::Upsert(_) | Self::Merge(_) => WriteClass::SmallInput,
+            Self::Upsert(_) | Self::Merge(_) | Self::MergeBlobs(_) => WriteClass::SmallInput,
             _ => WriteClass::SmallUpdate,
         }
     }
@@ -238,7 +247,9 @@ impl Mutation {
     /// Returns the ticket of the upload that holds the write's input.
     pub(super) fn get_ticket(&self) -> Option<&UploadTicket> {
         match self {
-            Self::Upsert(Input { ticket, .. }) | Self::Merge(Input { ticket, .. }) => Some(ticket),
+            Self::Upsert(Input { ticket, .. })
+            | Self::Merge(Input { ticket, .. })
+            | Self::MergeBlobs(Input { ticket, .. }) => Some(ticket),
             _ => None,
         }
     }
@@ -246,7 +257,7 @@ impl Mutation {
     /// Returns whether the caller supplied values of rows, as new ones or in a predicate.
     pub(super) fn has_values(&self) -> bool {
         match self {
-            Self::Upsert(_) | Self::Merge(_) | Self::Update { .. } => true,
+            Self::Upsert(_) | Self::Merge(_) | Self::MergeBlobs(_) | Self::Update { .. } => true,
             Self::Delete { selection } => selection.filter.is_some(),
             _ => false,
         }
@@ -272,6 +283,7 @@ impl Mutation {
             Self::LiftTakedown { ids } => fingerprint.add_parameter("ids", ids),
             Self::Restore { version } => fingerprint.add_parameter("version", version),
             Self::AddColumns { columns } => fingerprint.add_parameter("columns", columns),
+            Self::ChangeColumns(change) => fingerprint.add_parameter("change", change),
             _ => {}
         }
         fingerprint

@@ -103,7 +103,7 @@ pub(super) fn extend_schema(
     Ok(Arc::new(schema))
 }
 
-fn parse_field(column: &ColumnDefinition) -> Result<Field> {
+pub(super) fn parse_field(column: &ColumnDefinition) -> Result<Field> {
     let create_error = |cause: String| {
         Error::invalid_argument(format!("type of column '{:.64}': {cause}", column.name))
     };
@@ -120,8 +120,8 @@ fn parse_field(column: &ColumnDefinition) -> Result<Field> {
 pub(super) fn check_staged_schema(staged: &TableSchema, current: &TableSchema) -> Result<()> {
     if !current.is_extension_of(staged) {
         return Err(Error::unavailable(
-            "a restore_version, drop_columns or set_default_vector_column changed the columns during \
-             the write; repeat the write",
+            "a commit removed columns or changed the default vector column during the write; \
+             repeat the write",
         ));
     }
     Ok(())

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 
 use pinrank_catalog::{FormatLevel, Membership};
 use pinrank_core::api::{
-    Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
+    Acknowledgment, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{Error, Result, RowIds, TableId, TokenId};
 use pinrank_rpc::{ReferenceGrant, RpcClient, Secret};
@@ -197,13 +197,6 @@ impl TableWriter {
         self.commit_write(write, Mutation::Restore { version }).await
     }
 
-    /// Appends columns, which are null in existing rows.
-    pub async fn add_columns(&self, addition: AddColumns) -> Result<Acknowledgment> {
-        let AddColumns { table, columns, request_id, base_version, table_id } = addition;
-        let write = WriteRows { table, request_id, base_version, table_id };
-        self.commit_write(write, Mutation::AddColumns { columns }).await
-    }
-
     /// Commits a mutation that no client has requested.
     pub(crate) async fn commit_mutation(
         &self,
@@ -216,7 +209,11 @@ impl TableWriter {
 
     /// The name is resolved at most once, so that no attempt reaches a table that takes it later.
     /// The node that executes the write stores its evidence before this returns.
-    async fn commit_write(&self, write: WriteRows, mutation: Mutation) -> Result<Acknowledgment> {
+    pub(super) async fn commit_write(
+        &self,
+        write: WriteRows,
+        mutation: Mutation,
+    ) -> Result<Acknowledgment> {
         let expected_id = get_expected_table_id(&write)?;
         let WriteRows { table: table_name, request_id, base_version, .. } = write;
         let request_id = RequestId::new(request_id)?;

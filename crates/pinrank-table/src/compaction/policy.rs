@@ -80,6 +80,11 @@ impl Policy {
         jobs.iter().map(|job| job.iter().map(|entry| entry.segment.file.id).collect()).collect()
     }
 
+    /// Returns whether it rewrites the segments that have values in dropped columns.
+    pub(super) fn frees_dropped_columns(self) -> bool {
+        !matches!(self, Self::SmallSegments | Self::SparsePacks)
+    }
+
     fn merges_tier(self, tier: usize, segment_count: usize) -> bool {
         match self {
             Self::SmallSegments => tier < FIRST_LARGE_TIER && segment_count >= MERGE_SEGMENT_COUNT,

@@ -43,7 +43,7 @@ impl DroppedBlobRecorder {
     }
 
     /// Lists the blobs of the `dropped` rows of the committed `snapshot`, and all blobs that those
-    /// segments have in `moved_packs`. After an error the recorder must be dropped.
+    /// segments have in `moved_packs` or in dropped columns. After an error the recorder must be dropped.
     pub async fn record_rows(
         &mut self,
         context: &WriterContext,
@@ -65,9 +65,11 @@ impl DroppedBlobRecorder {
         let mut blobs = Vec::new();
         for (entry, dropped_positions) in dropped {
             let (segment_id, mut positions) = (entry.segment.file.id, dropped_positions.clone());
+            let has_dropped_column = entry.segment.has_dropped_values(schema)
+                && schema.blob_columns().iter().any(|&column| schema.is_dropped(column));
             match self.recorded_rows.get(&segment_id) {
                 Some(recorded) => positions -= recorded,
-                None if moved_packs.is_empty() || !has_shared_packs => {}
+                None if !has_dropped_column && (moved_packs.is_empty() || !has_shared_packs) => {}
                 None => drop(positions.insert_range(0..entry.segment.row_count)),
             }
             let addresses = Vec::from_iter(RowAddress::list_rows(segment_id, &positions));
@@ -75,7 +77,7 @@ impl DroppedBlobRecorder {
             let mut unread = &addresses[..];
             while let Some(slice) = reader.read_slice().await? {
                 let ids = RowIds::from_array(slice.column(0));
-                for column in &slice.columns()[1..] {
+                for (column, &index) in slice.columns()[1..].iter().zip(schema.blob_columns()) {
                     for ((id, handle), address) in
                         ids.iter().zip(decode_handles(column)).zip(unread)
                     {
@@ -83,7 +85,10 @@ impl DroppedBlobRecorder {
                         let Some(BlobHandle { pack, length: 1.., .. }) = part else { continue };
                         let is_listed = match moved_packs.contains(&pack) {
                             true => has_shared_packs,
-                            false => dropped_positions.contains(address.position),
+                            false => {
+                                schema.is_dropped(index)
+                                    || dropped_positions.contains(address.position)
+                            }
                         };
                         if is_listed {
                             blobs.push(DroppedBlob { key: id.compute_hash(), pack });

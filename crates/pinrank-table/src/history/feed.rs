@@ -56,6 +56,11 @@ impl FromStr for FeedCursor {
     }
 }
 
+/// Returns the version in or after which a feed continues from `cursor`.
+pub fn parse_cursor_version(cursor: &str) -> Result<u64> {
+    Ok(cursor.parse::<FeedCursor>()?.position.0.0)
+}
+
 /// No write has this sequence, so the ID is arbitrary.
 fn get_version_end(version: u64) -> RowPosition {
     ((version, u32::MAX), i64::MAX.into())

@@ -29,6 +29,7 @@ use pinrank_catalog::{Compare, Revision, Transaction, encode_value};
 use pinrank_core::{Result, TableId};
 use tokio::sync::Mutex;
 
+pub use self::feed::parse_cursor_version;
 pub(crate) use self::record::{ChangedRows, PreparedRecord, WriteRecord};
 use self::run::Run;
 use crate::Tables;

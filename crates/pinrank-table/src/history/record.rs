@@ -79,7 +79,19 @@ impl ChangedRows {
     pub fn from_difference(old: &Snapshot, new: &Snapshot) -> Self {
         let mut rows = Self::default();
         let column_count = [old, new].map(|side| side.schema.stored_schema().fields().len());
-        let columns = Vec::from_iter(0..column_count[0].max(column_count[1]));
+        let mut columns = Vec::from_iter(0..column_count[0].max(column_count[1]));
+        // The values of a column that only one side has dropped change in every row, with no trace in
+        // the segments.
+        let is_switched = |column| old.schema.is_dropped(column) != new.schema.is_dropped(column);
+        if (0..column_count[0].min(column_count[1])).any(is_switched) {
+            for entry in &new.segments {
+                let segment_id = entry.segment.file.id;
+                let Some(old) = old.find_segment(segment_id) else { continue };
+                let kept = entry.list_live_positions() & old.list_live_positions();
+                rows.add_positions(ChangeType::Update, segment_id, kept);
+            }
+            columns.clear();
+        }
         for (old, new) in old.diff_segments(new) {
             let segment_id = old.or(new).expect("one snapshot has the segment").segment.file.id;
             let [old_live, new_live] = [old, new]

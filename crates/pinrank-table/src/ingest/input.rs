@@ -35,6 +35,8 @@ pub(crate) struct InputReader<'a> {
     batches: BoxStream<'a, Result<RecordBatch>>,
     received: Option<ReceivedBatch>,
     budget: &'a UploadBudget,
+    /// Whether the rows may lack required columns, because they will be stored as deleted.
+    pub fills_placeholders: bool,
     /// The memory of all rows so far.
     byte_count: u64,
     /// Whether memory was reserved since the last [`InputEvent::Flush`].
@@ -74,6 +76,7 @@ impl<'a> InputReader<'a> {
             batches: batches.boxed(),
             received: None,
             budget,
+            fills_placeholders: false,
             byte_count: 0,
             needs_flush: false,
             columns,

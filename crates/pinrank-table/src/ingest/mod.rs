@@ -7,6 +7,7 @@ mod budget;
 mod chunk;
 mod input;
 mod pack;
+mod placeholder;
 mod received_batch;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use self::chunk::{Chunk, StoredChunk};
 use self::input::InputEvent;
 pub(crate) use self::input::{InputReader, InputSummary};
 pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
+use self::placeholder::create_placeholder;
 pub(crate) use self::values::{StagedValues, stage_values};
 use crate::row_limit::check_input_rows;
 use crate::segment::{
@@ -71,7 +73,7 @@ async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> 
     while let Some(event) = input.read_event(true).await? {
         let full_chunks = match event {
             InputEvent::Rows(rows, reservation) => {
-                let rows = fill_columns(&input.schema, &rows)?;
+                let rows = fill_columns(&input.schema, &rows, input.fills_placeholders)?;
                 check_input_rows(&input.schema, &rows)?;
                 chunk.append_batch(&input.schema, &rows, reservation)?
             }
@@ -87,12 +89,17 @@ async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> 
     Ok(())
 }
 
-/// Adds the nullable columns that `batch` lacks.
-fn fill_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<RecordBatch> {
+/// Adds the nullable columns that `batch` lacks and, with `fills_placeholders`, the required ones.
+fn fill_columns(
+    schema: &TableSchema,
+    batch: &RecordBatch,
+    fills_placeholders: bool,
+) -> Result<RecordBatch> {
     let fields = schema.arrow_schema().fields().iter().enumerate();
     let columns = fields.map(|(index, field)| match batch.column_by_name(field.name()) {
         Some(column) => Ok(column.clone()),
         None if field.is_nullable() && index != schema.vector_column() => Ok(new_null_array(field.data_type(), batch.num_rows())),
+        None if fills_placeholders => create_placeholder(schema, index, batch.num_rows()),
         None => Err(Error::invalid_argument(format!(
             "column '{}' is missing and not nullable; to set other columns of existing rows, use merge",
             field.name()

@@ -1,8 +1,7 @@
 //! Turns the input of a merge into uploaded patch values.
 
-use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use pinrank_core::{Error, Result, RowIds, TableSchema};
+use pinrank_core::{Error, Result, RowIds};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +24,7 @@ pub(crate) struct StagedValues {
     pub ids: RowIds,
 }
 
-/// Writes all rows of `input` into `upload`.
+/// Writes all rows of `input`, which has no blob column, into `upload`.
 pub(crate) async fn stage_values(
     upload: &Upload,
     input: &mut InputReader<'_>,
@@ -46,7 +45,9 @@ async fn stage_chunk(upload: &Upload, input: &mut InputReader<'_>) -> Result<Opt
         && reservation.count_bytes() < MAX_RETAINED_BYTES
         && let Some(InputEvent::Rows(batch, batch_reservation)) = input.read_event(false).await?
     {
-        validate_columns(&input.schema, &batch)?;
+        if batch.num_columns() < 2 {
+            return Err(Error::invalid_argument("a merge needs a column besides the ID column"));
+        }
         check_input_rows(&input.schema, &batch)?;
         row_count += batch.num_rows() as u64;
         byte_count += count_array_bytes(batch.columns())?;
@@ -61,18 +62,4 @@ async fn stage_chunk(upload: &Upload, input: &mut InputReader<'_>) -> Result<Opt
     let rows = run_cpu_task(byte_count, sort).await?;
     let ids = input.schema.get_ids(&rows);
     Ok(Some(StagedValues { values: PatchValues::write(rows, async { Ok(upload) }).await?, ids }))
-}
-
-fn validate_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<()> {
-    if batch.num_columns() < 2 {
-        return Err(Error::invalid_argument("a merge needs a column besides the ID column"));
-    }
-    let mut blob_names =
-        schema.blob_columns().iter().map(|&index| schema.arrow_schema().field(index).name());
-    match blob_names.find(|name| batch.column_by_name(name).is_some()) {
-        Some(name) => Err(Error::invalid_argument(format!(
-            "column '{name}' is a blob column, which only an upsert can set"
-        ))),
-        None => Ok(()),
-    }
 }

@@ -163,7 +163,8 @@ impl<'a> LossInspection<'a> {
         is_segment_lost: bool,
     ) -> Result<Vec<RecordBatch>> {
         let schema = self.snapshot.schema.clone();
-        let columns = [&[schema.id_column()], schema.blob_columns()].concat();
+        let columns =
+            Vec::from_iter([schema.id_column()].into_iter().chain(schema.list_blob_columns()));
         if !is_segment_lost {
             let loaded = Segment::load(self.context.tables.storage(), &segment).await?;
             let positions = Vec::from_iter(positions);

@@ -47,15 +47,11 @@ async fn a_wide_value_is_a_patch_of_few_rows_but_is_copied_with_many() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_merge_refuses_blobs_repeated_ids_and_a_lone_id_column() {
+async fn a_merge_refuses_repeated_ids_and_a_lone_id_column() {
     let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let batch = create_batch(&create_rows(0..3, 1));
-    let cases: [(&[usize], _, _); _] = [
-        (&[0, 4], 1, "blob column"),
-        (&[0], 1, "besides the ID"),
-        (&[2], 1, "'id' is missing"),
-        (&[0, 2], 2, "is repeated"),
-    ];
+    let cases: [(&[usize], _, _); _] =
+        [(&[0], 1, "besides the ID"), (&[2], 1, "'id' is missing"), (&[0, 2], 2, "is repeated")];
     for (columns, batch_count, expected) in cases {
         let batches = stream::iter(vec![Ok(batch.project(columns).unwrap()); batch_count]);
         let error = node.writer.merge(create_command(None), batches).await.unwrap_err();

@@ -395,7 +395,15 @@ impl Node {
                 let columns =
                     vec![ColumnDefinition { name: name.clone(), data_type: data_type.clone() }];
                 writer
-                    .add_columns(AddColumns { table, columns, request_id, base_version, table_id })
+                    .add_columns(AddColumns {
+                        table,
+                        columns,
+                        blob_columns: Vec::new(),
+                        reference_columns: Vec::new(),
+                        request_id,
+                        base_version,
+                        table_id,
+                    })
                     .await
             }
             Write::MergeColumn(name, id, value) => {

@@ -1,6 +1,7 @@
 //! The client commands: thin layers over `pinrank-client`.
 
 mod backup;
+mod columns;
 mod connection;
 mod display;
 mod erase;

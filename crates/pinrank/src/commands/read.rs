@@ -32,6 +32,9 @@ pub struct SearchCommand {
     /// Query with the rows of a .npy matrix, or of a file with one JSON array on each line
     #[arg(long, group = "query", value_name = "FILE")]
     vectors_file: Option<PathBuf>,
+    /// The vector column to search [default: the table's default]
+    #[arg(long, value_name = "NAME")]
+    vector_column: Option<String>,
     /// The number of rows for each query vector
     #[arg(short, long, default_value_t = 10)]
     k: usize,
@@ -121,6 +124,7 @@ impl SearchCommand {
         let request = ReadRequest {
             vectors,
             vector_ids,
+            vector_column: self.vector_column,
             k: Some(self.k),
             min_score: self.min_score,
             ..self.read.into()

@@ -7,17 +7,18 @@ use arrow::datatypes::{DataType, Field, Schema};
 use clap::{ArgGroup, Args, Subcommand};
 use pinrank_client::WriteData;
 use pinrank_core::api::{
-    AddColumns, CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable,
-    DiscardLostRows, DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions,
-    RestoreVersion, SetRetention, WriteCommand,
+    CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable, DiscardLostRows,
+    DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions, RestoreVersion,
+    SetRetention, WriteCommand,
 };
 use pinrank_core::{Metric, TableId};
 
+use super::columns::{ColumnCommand, parse_column};
 use super::connection::CommonOptions;
 use super::display::SetDisplayCommand;
 use super::lost_rows::list_lost_rows;
 use super::output::print_result;
-use super::parse_pair;
+
 use super::write::WriteConditions;
 
 pub(super) const DEFAULT_ID_COLUMN: &str = "id";
@@ -38,15 +39,8 @@ pub enum TableCommand {
     },
     /// List the retained versions.
     Versions { table: String },
-    /// Append nullable columns, without rewriting any file.
-    AddColumns {
-        table: String,
-        /// Columns with Arrow types, such as credit=Utf8 or 'tags=List(Utf8)'
-        #[arg(required = true, value_name = "NAME=TYPE", value_parser = parse_column)]
-        columns: Vec<ColumnDefinition>,
-        #[command(flatten)]
-        conditions: WriteConditions,
-    },
+    #[command(flatten)]
+    Columns(ColumnCommand),
     /// Change which versions are retained.
     #[command(group = ArgGroup::new("retention").required(true).multiple(true))]
     SetRetention {
@@ -150,15 +144,7 @@ impl TableCommand {
                 options.run_action(DescribeTable { table, version }).await
             }
             Self::Versions { table } => options.run_action(ListVersions { table }).await,
-            Self::AddColumns {
-                table,
-                columns,
-                conditions: WriteConditions { request_id, base_version, table_id },
-            } => {
-                options
-                    .run_action(AddColumns { table, columns, request_id, base_version, table_id })
-                    .await
-            }
+            Self::Columns(command) => command.run(options).await,
             Self::SetDisplay(command) => command.run(options).await,
             Self::SetRetention { table, versions, seconds } => {
                 options.run_action(SetRetention { table, versions, seconds }).await
@@ -236,7 +222,7 @@ impl CreateCommand {
             metric,
             blob_columns,
             reference_columns,
-            request_id: None,
+            ..CreateTable::default()
         };
         let data = WriteData::from_batches(Arc::new(Schema::new(fields)), Vec::new());
         let acknowledgment =
@@ -255,8 +241,4 @@ impl GcCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         options.run_action(CollectGarbage { table: self.table }).await
     }
-}
-
-fn parse_column(text: &str) -> Result<ColumnDefinition> {
-    parse_pair(text).map(|(name, data_type)| ColumnDefinition { name, data_type })
 }

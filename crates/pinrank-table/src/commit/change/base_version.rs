@@ -224,11 +224,20 @@ impl BaseVersion {
                 .blocklist
                 .list_changes_since(&self.verified.snapshot.blocklist)
                 .is_some_and(|changes| changes.iter().all(|change| change.entry.is_some()));
-        keeps_blocklist && rows.is_identical(&self.verified)
+        keeps_blocklist && self.has_same_drops(rows) && rows.is_identical(&self.verified)
+    }
+
+    /// A drop changes every row, but only a compaction would let the comparison notice that.
+    fn has_same_drops(&self, rows: &RowSet) -> bool {
+        rows.snapshot.schema.dropped_columns() == self.pin.snapshot().schema.dropped_columns()
     }
 
     /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.
     pub async fn verify_rows(&mut self, rows: RowSet, row_source: &dyn RowSource) -> Result<()> {
+        if !self.has_same_drops(&rows) {
+            let version = rows.snapshot.id.version;
+            return Err(self.create_conflict("the set of dropped columns", version));
+        }
         let old_positions = Positions::from_iter(self.verified.list_changed_rows(&rows));
         let new_positions = Positions::from_iter(rows.list_changed_rows(&self.verified));
         let count_rows = |positions: &Positions| positions.values().map(RoaringBitmap::len).sum();

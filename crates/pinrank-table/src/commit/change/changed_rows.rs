@@ -27,7 +27,10 @@ impl Change {
                     add_staged_rows(&mut rows, segment, ids, &part.matches, &self.barred.ids);
                 }
             }
-            Mutation::Merge(_) | Mutation::Update { .. } | Mutation::Delete { .. } => {
+            Mutation::Merge(_)
+            | Mutation::MergeBlobs(_)
+            | Mutation::Update { .. }
+            | Mutation::Delete { .. } => {
                 let change_type = match mutation {
                     Mutation::Delete { .. } => ChangeType::Delete,
                     _ => ChangeType::Update,

@@ -55,7 +55,10 @@ impl RowCopies {
             return Ok(());
         }
         let (transform, blob_columns) = (&self.transform, snapshot.schema.blob_columns());
+        let drops_values =
+            matches.iter().any(|rows| rows.entry.segment.has_dropped_values(&snapshot.schema));
         self.keeps_blobs = !blob_columns.is_empty()
+            && !drops_values
             && matches!(transform, Transform::Assign { columns, .. }
                 if !columns.iter().any(|column| blob_columns.contains(column)));
         self.segments.extend(

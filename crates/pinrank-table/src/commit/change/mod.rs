@@ -116,6 +116,7 @@ impl Change {
         let parts = Part::create_all(&request.mutation, schema, &files).await?;
         let edit = match &*request.mutation {
             Mutation::AddColumns { columns } => TableEdit::Schema(extend_schema(schema, columns)?),
+            Mutation::ChangeColumns(change) => TableEdit::Schema(change.apply_to(schema, 0)?),
             Mutation::CompactPatches { segments } => TableEdit::Patches(
                 PatchCompaction::write_all(context, &files, snapshot, segments).await?,
             ),
@@ -136,7 +137,7 @@ impl Change {
         };
         let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
         match &*request.mutation {
-            Mutation::Upsert(_) | Mutation::Merge(_) => {
+            Mutation::Upsert(_) | Mutation::Merge(_) | Mutation::MergeBlobs(_) => {
                 id_lists.extend(parts.iter().filter_map(|part| part.matches.share_ids()))
             }
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
@@ -286,7 +287,14 @@ impl Change {
         let entry = &mut proposal.entry;
         match &self.edit {
             TableEdit::None | TableEdit::Erasure(_) => {}
-            TableEdit::Schema(schema) => entry.schema = Some(schema.clone()),
+            TableEdit::Schema(schema) => {
+                entry.schema = Some(match mutation {
+                    Mutation::ChangeColumns(change) => change
+                        .apply_to(&self.schema, version)
+                        .expect("the change was applied to this schema"),
+                    _ => schema.clone(),
+                })
+            }
             TableEdit::Restore(restoration) => return restoration.create_proposal(snapshot),
             TableEdit::Patches(compactions) => {
                 entry.patch_edits.extend(
@@ -328,11 +336,13 @@ impl Change {
         };
         match mutation {
             Mutation::Upsert(_) => acknowledgment.set_barred_ids(barred_ids),
-            Mutation::Merge(input) => {
+            Mutation::Merge(_) | Mutation::MergeBlobs(_) => {
                 (acknowledgment.absent_count, acknowledgment.absent_ids) = self.list_absent_ids();
                 acknowledgment.set_barred_ids(barred_ids);
-                auxiliary_files
-                    .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
+                if let Mutation::Merge(input) = mutation {
+                    auxiliary_files
+                        .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
+                }
             }
             Mutation::TakeDown { ids, reason, is_erasure } => {
                 if barred_ids.len() < ids.len() {
@@ -353,6 +363,9 @@ impl Change {
                 change_blocklist(barred_ids, None);
             }
             _ => {}
+        }
+        for segment in &mut entry.added_segments {
+            segment.dropped_column_count = snapshot.schema.dropped_columns().len() as u16;
         }
         if !entry.added_segments.is_empty() {
             // The newest version also has the segments of writes that ended after this one began.
@@ -549,7 +562,7 @@ impl Change {
 /// Returns the IDs that were dropped from the input of an upsert or a merge as barred.
 fn get_unstaged_ids(mutation: &Mutation) -> Option<&RowIds> {
     match mutation {
-        Mutation::Upsert(input) => Some(&input.barred_ids),
+        Mutation::Upsert(input) | Mutation::MergeBlobs(input) => Some(&input.barred_ids),
         Mutation::Merge(input) => Some(&input.barred_ids),
         _ => None,
     }

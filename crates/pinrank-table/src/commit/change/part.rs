@@ -85,8 +85,10 @@ impl WriteFiles {
 pub(in crate::commit) struct Part {
     pub matches: RowMatches,
     effect: Effect,
-    /// The segment that an upsert adds. Its IDs are those of `matches`.
+    /// The segment that an upsert or a merge of blobs adds. Its IDs are those of `matches`.
     staged: Option<(SegmentRef, Arc<SegmentIds>)>,
+    /// Whether the rows of `staged` that replace none are inserted.
+    inserts_rows: bool,
     /// The values of an update.
     constants: Option<ValueSource>,
 }
@@ -111,6 +113,8 @@ enum Effect {
     Replace(RowCopies),
     /// Their segments are removed in favor of the copies.
     Compact(RowCopies),
+    /// The write fails with this error unless there are none.
+    Refuse(Error),
 }
 
 impl Part {
@@ -128,11 +132,12 @@ impl Part {
         let replace = |columns, source| {
             Effect::Replace(RowCopies::new(Transform::Assign { columns, source }))
         };
-        let mut parts = Vec::new();
-        let mut add_part =
-            |matches, effect, staged| parts.push(Self { matches, effect, staged, constants: None });
+        let (mut parts, inserts_rows) = (Vec::new(), matches!(**mutation, Mutation::Upsert(_)));
+        let mut add_part = |matches, effect, staged| {
+            parts.push(Self { matches, effect, staged, inserts_rows, constants: None })
+        };
         match &**mutation {
-            Mutation::Upsert(input) => {
+            Mutation::Upsert(input) | Mutation::MergeBlobs(input) => {
                 check_staged_schema(&input.schema, schema)?;
                 for chunk in &input.chunks {
                     let ids = chunk.ids.clone();
@@ -140,7 +145,9 @@ impl Part {
                         Ok(Arc::new(SegmentIds::new(&ids)))
                     })
                     .await?;
-                    let effect = match input.columns.len() == schema.list_columns().count() {
+                    let effect = match inserts_rows
+                        && input.columns.len() == schema.list_columns().count()
+                    {
                         true => Effect::Delete,
                         false => replace(
                             input.columns.clone(),
@@ -191,10 +198,19 @@ impl Part {
                     },
                     false => replace(columns, source),
                 };
-                parts.push(Self { matches, effect, staged: None, constants });
+                parts.push(Self { matches, effect, staged: None, inserts_rows, constants });
             }
             Mutation::Delete { selection } => {
                 add_part(RowMatches::select_rows(selection, schema)?, Effect::Delete, None)
+            }
+            Mutation::ChangeColumns(change) => {
+                if let Some((selection, error)) = change.select_forbidden_rows(schema)? {
+                    add_part(
+                        RowMatches::select_rows(&selection, schema)?,
+                        Effect::Refuse(error),
+                        None,
+                    )
+                }
             }
             Mutation::TakeDown { ids, .. } => {
                 add_part(RowMatches::select_ids(ids.clone()), Effect::Delete, None)
@@ -269,6 +285,7 @@ impl Part {
         match &self.effect {
             Effect::Replace(copies) | Effect::Compact(copies) => copies.is_complete(&self.matches),
             Effect::ShuffledPatch(values) => values.is_complete(&self.matches),
+            Effect::Refuse(_) => self.matches.count_rows() == 0,
             _ => true,
         }
     }
@@ -329,6 +346,9 @@ impl Part {
             Effect::Replace(copies) | Effect::Compact(copies) => {
                 copies.prepare(writer, files, snapshot, &self.matches).await
             }
+            Effect::Refuse(error) if self.matches.count_rows() > 0 => Err(error
+                .clone()
+                .with_context(format_args!("{} rows are incomplete", self.matches.count_rows()))),
             _ => Ok(()),
         }
     }
@@ -359,6 +379,7 @@ impl Part {
                 ),
                 Effect::ShuffledPatch(values) => values.propose_patches(matches, key, proposal),
                 Effect::Compact(_) => proposal.entry.removed_segments.push(segment_id),
+                Effect::Refuse(_) => {}
             }
         }
         match &self.effect {
@@ -369,13 +390,17 @@ impl Part {
             Effect::ShuffledPatch(values) => {
                 proposal.auxiliary_files.extend(values.list_written_files())
             }
-            Effect::Delete => {}
+            Effect::Delete | Effect::Refuse(_) => {}
         }
         let Some((segment, ids)) = &self.staged else {
             proposal.acknowledgment.row_count += self.matches.count_rows();
             return;
         };
         proposal.add_segment(*segment, ids);
+        if !self.inserts_rows {
+            proposal.acknowledgment.row_count += self.matches.count_rows();
+            return proposal.delete_rows(segment.file.id, (0..segment.row_count).collect());
+        }
         let mut unused =
             Vec::from_iter(ids.find_ids(barred_ids).into_iter().map(|(position, _)| position));
         proposal.acknowledgment.row_count += u64::from(segment.row_count) - unused.len() as u64;

@@ -124,7 +124,8 @@ impl Fence {
     pub fn for_request(writer: &TableWriter, request: &WriteRequest) -> Option<Self> {
         let column_names = match &*request.mutation {
             Mutation::Upsert(Input { schema, columns, .. })
-            | Mutation::Merge(Input { schema, columns, .. }) => {
+            | Mutation::Merge(Input { schema, columns, .. })
+            | Mutation::MergeBlobs(Input { schema, columns, .. }) => {
                 Some(columns.iter().map(|&index| schema.arrow_schema().field(index).name()))
             }
             _ => None,

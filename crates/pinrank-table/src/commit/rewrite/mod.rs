@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use futures::FutureExt;
 use pinrank_core::{FileId, FileRef, Result, RowIds, TableSchema};
@@ -237,6 +237,7 @@ async fn transform_rows(
             slice = assign_columns(schema, &slice, values, assigned_columns)?;
             check_assigned_rows(schema, &slice, assigned_columns)?;
         }
+        slice = clear_dropped_blobs(schema, slice)?;
         byte_count += count_array_bytes(slice.columns())?;
         if byte_count > MAX_SEGMENT_BYTES && !batches.is_empty() {
             break;
@@ -277,6 +278,15 @@ pub(super) fn assign_columns(
         schema.stored_schema().clone(),
         arrays.into_iter().flatten().collect(),
     )?)
+}
+
+/// Returns whole `rows` without the handles in dropped columns. Other dropped columns read as null.
+fn clear_dropped_blobs(schema: &TableSchema, rows: RecordBatch) -> Result<RecordBatch> {
+    let (fields, mut arrays, row_count) = rows.into_parts();
+    for &column in schema.dropped_columns() {
+        arrays[column] = new_null_array(arrays[column].data_type(), row_count);
+    }
+    Ok(RecordBatch::try_new(fields, arrays)?)
 }
 
 /// Returns the groups of `rows` that may share an output segment.

@@ -6,7 +6,9 @@ use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::encode_arrow_schema;
 use parquet::file::metadata::{FileMetaData, KeyValue};
-use pinrank_core::api::{SourceVersions, TableDescription, TableDisplay, TakedownInfo};
+use pinrank_core::api::{
+    SourceVersions, TableDescription, TableDisplay, TakedownInfo, VectorColumnDefinition,
+};
 use pinrank_core::{Metric, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -25,6 +27,9 @@ pub struct TableDefinition {
     pub id_column: String,
     pub vector_column: String,
     pub metric: Metric,
+    /// All vector columns, if there are several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vector_columns: Vec<VectorColumnDefinition>,
     pub blob_columns: Vec<String>,
     /// Those of `blob_columns` whose values are the records of references.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -58,11 +63,15 @@ impl From<&TableDescription> for TableDefinition {
             id_column,
             vector_column,
             metric,
+            mut vector_columns,
             blob_columns,
             reference_columns,
             ..
         } = description.clone();
-        Self { id_column, vector_column, metric, blob_columns, reference_columns }
+        if vector_columns.len() == 1 {
+            vector_columns.clear();
+        }
+        Self { id_column, vector_column, metric, vector_columns, blob_columns, reference_columns }
     }
 }
 

@@ -164,6 +164,7 @@ impl<'a> PartWriter<'a> {
         for column in ArrowSchemaConverter::new().convert(schema)?.columns() {
             let name = &column.path().parts()[0];
             if *name == self.description.vector_column
+                || self.description.vector_columns.iter().any(|column| column.name == *name)
                 || self.description.blob_columns.contains(name)
             {
                 properties = properties

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use clap::Args;
 use itertools::Itertools;
 use pinrank_client::{Client, Table};
-use pinrank_core::api::{CreateTable, TableDescription, TableDisplay};
+use pinrank_core::api::{CreateTable, TableDescription, TableDisplay, VectorColumnDefinition};
 use pinrank_core::{ErrorCode, Metric, TableSchema};
 use tokio::task::block_in_place;
 
@@ -47,6 +47,9 @@ pub(super) struct TableOptions {
     /// The Arrow type of a column, such as code=Utf8, instead of the inferred one; may be repeated
     #[arg(long = "column", value_name = "NAME=TYPE", value_parser = parse_field)]
     columns: Vec<Field>,
+    /// Those of the existing or the exported table, except `vector_column`.
+    #[arg(skip)]
+    other_vector_columns: Vec<VectorColumnDefinition>,
 }
 
 fn parse_field(text: &str) -> Result<Field> {
@@ -108,8 +111,10 @@ impl TableOptions {
 
     fn apply_defaults(&mut self, defaults: TableDefinition) {
         self.id_column.get_or_insert(defaults.id_column);
-        self.vector_column.get_or_insert(defaults.vector_column);
-        self.metric.get_or_insert(defaults.metric);
+        let name = self.vector_column.get_or_insert(defaults.vector_column);
+        self.other_vector_columns = defaults.vector_columns;
+        let chosen = self.other_vector_columns.extract_if(.., |column| column.name == *name).next();
+        self.metric.get_or_insert(chosen.map_or(defaults.metric, |column| column.metric));
         self.reference_columns.extend(defaults.reference_columns);
         let blob_columns = defaults.blob_columns.into_iter();
         self.blob_columns
@@ -156,6 +161,7 @@ impl Target {
                     schema.arrow_schema().field(schema.find_column(field.name())?).data_type();
                 // These columns have a fixed type, whichever type the table was created with.
                 let has_fixed_type = *field.name() == description.vector_column
+                    || description.vector_columns.iter().any(|column| column.name == *field.name())
                     || *field.name() == description.id_column
                     || description.blob_columns.contains(field.name());
                 ensure!(
@@ -200,7 +206,10 @@ impl Target {
         let TableOptions { vector_column, blob_columns, reference_columns, columns, .. } =
             &self.options;
         let mut fields = vec![Field::new(self.get_id_column(), DataType::Int64, true)];
-        fields.extend(vector_column.as_deref().map(create_text_vector_field));
+        let other_names = self.options.other_vector_columns.iter().map(|column| &column.name);
+        fields.extend(
+            vector_column.iter().chain(other_names).map(|name| create_text_vector_field(name)),
+        );
         fields
             .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
         fields.extend(reference_columns.iter().map(|name| Field::new(name, DataType::Utf8, true)));
@@ -314,20 +323,27 @@ impl Target {
             merge_file_schemas(files, profile, &self.options.columns, assembler)
         })?;
         let first_file = files.first().context("there is no input")?;
+        // The files may have been rewritten without a column.
+        let mut other_vector_columns = self.options.other_vector_columns.clone();
+        other_vector_columns
+            .retain(|column| fields.iter().any(|field| *field.name() == column.name));
         let create_schema = || {
             let (_, batch) = first_file.read_first_batch(assembler)?;
             let dimension = TableSchema::infer_dimension(&batch, vector_column);
             let (metric, blob_columns) =
                 (self.options.metric.unwrap_or_default(), &self.options.blob_columns);
-            anyhow::Ok(TableSchema::with_references(
-                &Schema::new(fields),
-                id_column,
-                vector_column,
-                dimension,
-                metric,
-                blob_columns,
-                &self.options.reference_columns,
-            )?)
+            anyhow::Ok(
+                TableSchema::with_references(
+                    &Schema::new(fields),
+                    id_column,
+                    vector_column,
+                    dimension,
+                    metric,
+                    blob_columns,
+                    &self.options.reference_columns,
+                )?
+                .with_vector_columns(&other_vector_columns)?,
+            )
         };
         create_schema().map_err(|error| first_file.splits[0].split.file.locate_error(error))
     }
@@ -376,12 +392,15 @@ impl Target {
 
     async fn create_table(&self, schema: &TableSchema) -> Result<()> {
         let get_name = |index| schema.arrow_schema().field(index).name().clone();
+        let mut other_vector_columns = schema.describe_vector_columns();
+        other_vector_columns.retain(|column| column.name != get_name(schema.vector_column()));
         let definition = CreateTable {
             table: self.table.name().to_owned(),
             id_column: Some(get_name(schema.id_column())),
             vector_column: get_name(schema.vector_column()),
             dimension: Some(schema.dimension()),
             metric: schema.metric(),
+            other_vector_columns,
             blob_columns: schema.blob_columns().iter().copied().map(get_name).collect(),
             reference_columns: schema.list_reference_columns(),
             request_id: None,
@@ -425,5 +444,7 @@ async fn load_table(table: &Table) -> pinrank_core::Result<(TableDescription, Ta
         blob_columns,
         reference_columns,
     )?;
-    Ok((description, schema))
+    let mut other_vector_columns = description.vector_columns.clone();
+    other_vector_columns.retain(|column| column.name != *vector_column);
+    Ok((description, schema.with_vector_columns(&other_vector_columns)?))
 }
