@@ -112,3 +112,40 @@ One machine has neither the messages' cost nor the hosts' steal, and the simulat
 **How long do hosts stop a virtual CPU, and one at a time or all together? With those stalls, is a search faster on 8, 16 or 32 nodes, and do earlier hedges, closer messages or another number of scan threads help?**
 
 The same 75 machines are the smallest cluster with the target's fan-out and load. Eight variants take turns every 5 s in one run, so they meet the same hosts. Coordinators log every part of every search.
+
+A first attempt gave no result, and cost 72 core-hours. Its load stopped at 215 commits, in a deadlock of the table's coordinator that needs four cores or fewer, and we looked only
+when the load should have ended. The trial on one machine now uses a coordinator of four cores, and we look at the commits after 45 s. A second attempt was lost with the machine that controlled it.
+
+## The comparison of routings
+
+One run of cfc77840 with switches, on 75 Zen 5 machines, for 50 core-hours; the search machines' mean steal was 6%. Each variant had four periods of 5 s, and about 45,000 searches.
+Times are milliseconds on the coordinators; the clients measured 8 more at the median. A search on 16 or 32 nodes prefers two or four groups, each for a fixed share of the shards.
+
+| Variant | Parts | A part on its node, p50; p99 | The rest of a part, p50; p99 | Search p50; p99 | p99 of each period |
+| --- | --- | --- | --- | --- | --- |
+| **8 nodes** | 9.2 | 14; 37 | 4; 23 | 33; 70 | 65, 72, 75, 66 |
+| 8 nodes, hedges at 0.8 of the usual age, three times the budget | 9.9 | 15; 39 | 4; 23 | 35; 77 | 75, 71, 89, 65 |
+| 16 nodes | 17.5 | 10; 28 | 6; 27 | 35; 73 | 73, 79, 69, 71 |
+| The same again (its switch for 7 threads was capped at 6) | 17.7 | 10; 29 | 5; 24 | 34; 70 | 74, 74, 66, 65 |
+| 16 nodes, messages 100 µs apart instead of 200 | 17.4 | 10; 28 | 5; 24 | 32; 67 | 64, 69, 68, 66, 51 |
+| 16 nodes, earlier hedges | 18.8 | 10; 34 | 6; 27 | 37; 84 | 95, 80, 63, 82 |
+| 16 nodes, more weight on pending parts and less on delays | 17.6 | 10; 31 | 6; 27 | 36; 75 | 78, 79, 72, 69 |
+| 32 nodes | 32.3 | 8; 26 | 9; 34 | 41; 85 | 85, 90, 86, 74 |
+
+**Wrong guess:** we expected 16 nodes to halve a part. It fell by 4 ms, and the messages and the further chances of a slow node took that back. Earlier hedges only add load. The layout stays.
+
+**Stalls are short.** A real-time thread on each CPU of 14 machines recorded every late wake-up. Two search machines lost 9 and 20% of their time, in stalls of 5 ms at the median, 20 at p99 and at most 70. The others lost at most 2%.
+So a stolen machine is a slow machine rather than one that pauses, and a hedge after twice the mean latency comes too late for it.
+
+The clients' p99 was 73 to 103 ms in the windows after the first, under all variants, and 126 in the first. Takedowns' was 123, and a first row's p95 1,122. Two causes remain:
+
+1. **Slow nodes still get searches.** From 10 to 30 s, five nodes had 6% of the parts, and were the cause of 74% of the slowest 2% of the searches. Their parts took 33 to 46 ms at the median, or had
+   a long tail, against 16 to 22, and three healthy replicas had time to spare. An estimate expires after 1 s, and one part whose filter excludes its segments can replace it.
+2. **Batches that start together.** For 0.6 s a part took 33 ms instead of 14, and a quarter of the searches missed the limit. Later starts, on fitted segments, added 20 ms at the median. A scan of 10 searches is filled
+   with 14 batch queries, and batches get a third of its cost on top of that.
+
+## The question before the second comparison
+
+**Does a steeper cost for outliers remove the slow nodes from the tail, and does a smaller share for batches hide their start without delaying first rows? Do the rows for faults and overload then hold?**
+
+Both depend on the hosts' steal and on the fan-out, so it is the same 75 machines. Batches have 84 queries, so that all start together every 10 s.
