@@ -1,6 +1,7 @@
 //! Checks the types of a condition's operands, and chooses how it is evaluated.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use arrow::array::StringArray;
 use arrow::compute::cast;
@@ -10,7 +11,8 @@ use super::column::Column;
 use super::comparison::{ColumnComparison, Operator, is_byte_string};
 use super::expression::Expression;
 use super::matcher::Matcher;
-use crate::scalar::{KeyPosition, Literal, locate_literal, parse_uuid};
+use super::words::WordSplitter;
+use crate::scalar::{KeyDomain, KeyPosition, Literal, locate_literal, parse_uuid};
 use crate::schema::{add_column_context, get_list_item, is_binary};
 use crate::{Error, Result};
 
@@ -126,19 +128,89 @@ pub(super) fn bind_like(
 }
 
 pub(super) fn bind_array_has(arguments: &[Operand]) -> Result<Expression> {
-    let [Operand::Column(column), Operand::Literal(literal)] = arguments else {
-        return Err(Error::invalid_argument("array_has takes a column and a literal"));
-    };
-    if arguments[1].is_null() {
-        return Ok(Expression::Constant(None));
+    match arguments {
+        [Operand::Column(_), item @ Operand::Literal(_)] if item.is_null() => {
+            Ok(Expression::Constant(None))
+        }
+        [Operand::Column(column), Operand::Literal(literal)] => {
+            bind_any_item("array_has", column, &[literal])
+        }
+        _ => Err(Error::invalid_argument("array_has takes a column and a literal")),
     }
-    bind_matcher(column, |data_type| match get_list_item(data_type) {
-        Some(item) => Ok(Matcher::AnyItem(Box::new(create_matcher(
-            item.data_type(),
-            Operator::Equal,
-            literal,
-        )?))),
-        None => Err(Error::invalid_argument(format!("array_has takes a list, not {data_type}"))),
+}
+
+/// Returns the `OR` of `array_has` for each of `items` or, if `requires_all`, their `AND`.
+pub(super) fn bind_array_has_items(
+    name: &str,
+    requires_all: bool,
+    list: &Operand,
+    items: &[Operand],
+) -> Result<Expression> {
+    let literals = items.iter().filter(|item| !item.is_null()).map(|item| match item {
+        Operand::Literal(literal) => Some(literal),
+        _ => None,
+    });
+    let (Operand::Column(column), Some(literals)) = (list, literals.collect::<Option<Vec<_>>>())
+    else {
+        return Err(Error::invalid_argument(format!(
+            "{name} takes a column and a list of literals"
+        )));
+    };
+    let mut operands =
+        Vec::from_iter((literals.len() < items.len()).then_some(Expression::Constant(None)));
+    if !requires_all {
+        operands.push(bind_any_item(name, column, &literals)?);
+        return Ok(Expression::Or(operands));
+    }
+    if literals.is_empty() {
+        // It is unknown for a null list, like any other test of one.
+        operands.push(bind_any_item(name, column, &[])?.negate_if(true));
+    }
+    for literal in literals {
+        operands.push(bind_any_item(name, column, &[literal])?);
+    }
+    Ok(Expression::And(operands))
+}
+
+fn bind_any_item(name: &str, column: &Column, literals: &[&Literal]) -> Result<Expression> {
+    bind_matcher(column, |data_type| {
+        let item_type = get_list_item(data_type).map(|item| item.data_type()).ok_or_else(|| {
+            Error::invalid_argument(format!("{name} takes a list, not {data_type}"))
+        })?;
+        Ok(Matcher::AnyItem(Box::new(match literals {
+            [literal] => create_matcher(item_type, Operator::Equal, literal)?,
+            [] if !is_byte_string(item_type) && KeyDomain::from_type(item_type).is_none() => {
+                return Err(Error::invalid_argument(format!("{name} cannot compare {item_type}")));
+            }
+            _ => create_set_matcher(item_type, literals)?,
+        })))
+    })
+}
+
+pub(super) fn bind_match(arguments: &[Operand]) -> Result<Expression> {
+    let (column, text) = match arguments {
+        [Operand::Column(_), text] if text.is_null() => return Ok(Expression::Constant(None)),
+        [Operand::Column(column), Operand::Literal(Literal::Text(text))] => (column, text),
+        _ => return Err(Error::invalid_argument("match takes a column and a string literal")),
+    };
+    bind_matcher(column, |data_type| {
+        let text_type = get_list_item(data_type).map_or(data_type, |item| item.data_type());
+        if !matches!(text_type, DataType::Utf8 | DataType::LargeUtf8) {
+            return Err(Error::invalid_argument(format!(
+                "match takes a string or a list of strings, not {data_type}"
+            )));
+        }
+        let mut words = BTreeSet::new();
+        WordSplitter::default().visit_words(text, |word| {
+            words.insert(word.to_vec());
+        });
+        // It would be true for every row, which a write could not have meant.
+        if words.is_empty() {
+            return Err(Error::invalid_argument(format!(
+                "match takes at least one word, but '{text:.64}' has no letter or digit"
+            )));
+        }
+        Ok(Matcher::AllWords(words.into_iter().collect()))
     })
 }
 

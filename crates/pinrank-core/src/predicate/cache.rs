@@ -7,8 +7,13 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use foldhash::HashMap;
 
+use super::column::Column;
+use super::comparison::is_byte_string;
 use super::dictionary::Dictionary;
 use super::expression::Expression;
+use super::postings::{Postings, PostingsBuilder, TermColumn};
+use crate::schema::get_list_item;
+use crate::{Result, TableSchema};
 
 /// Each takes two bits a row.
 const MAX_CONJUNCT_COUNT: usize = 32;
@@ -24,34 +29,71 @@ pub(super) struct PartialMatches {
 /// `None` once it is known that the column has too many distinct values.
 type DictionarySlot = Arc<OnceLock<Option<Arc<Dictionary>>>>;
 
-/// The results of recent conjuncts on one batch, and dictionaries of its string columns.
+/// The results of recent conjuncts on one batch, and dictionaries and postings of its columns.
 #[derive(Default)]
 pub struct EvaluationCache {
     /// The most recently used first. An expression names columns by index, so an entry stays valid
     /// when the table's schema changes.
     conjuncts: Mutex<VecDeque<(Arc<Expression>, PartialMatches)>>,
     dictionaries: Mutex<HashMap<Vec<usize>, DictionarySlot>>,
+    postings: Mutex<Vec<Arc<Postings>>>,
+    /// Lets concurrent evaluations share the creation of postings.
+    pub postings_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl EvaluationCache {
-    /// Returns the present size of the cached bitmaps and dictionaries.
+    /// Returns the present size of the cached bitmaps, dictionaries and postings.
     pub fn memory_bytes(&self) -> usize {
         let bitmap_bytes: usize =
             lock(&self.conjuncts).iter().map(|(_, matches)| matches.may_match.len() / 4).sum();
+        let postings_bytes: usize =
+            lock(&self.postings).iter().map(|postings| postings.memory_bytes()).sum();
         let dictionaries = lock(&self.dictionaries);
         let built = dictionaries.values().filter_map(|slot| slot.get()?.as_ref());
-        bitmap_bytes + built.map(|dictionary| dictionary.memory_bytes()).sum::<usize>()
+        bitmap_bytes
+            + postings_bytes
+            + built.map(|dictionary| dictionary.memory_bytes()).sum::<usize>()
     }
 
-    /// Drops the cached bitmaps and dictionaries.
+    /// Drops the cached bitmaps, dictionaries and postings.
     pub fn clear(&self) {
         lock(&self.conjuncts).clear();
         lock(&self.dictionaries).clear();
+        lock(&self.postings).clear();
     }
 
-    /// Builds the dictionary of `values`, the column at `column_index`, before a filter needs it.
-    pub fn prepare_column(&self, column_index: usize, values: &ArrayRef) {
-        self.get_dictionary(&[column_index], values);
+    /// Builds the dictionary of `values`, or the postings of lists of strings, before a filter needs
+    /// them. They are the column of `schema` at `index`.
+    pub fn prepare_column(
+        &self,
+        schema: &TableSchema,
+        index: usize,
+        values: &ArrayRef,
+    ) -> Result<()> {
+        if !get_list_item(values.data_type()).is_some_and(|item| is_byte_string(item.data_type())) {
+            self.get_dictionary(&[index], values);
+            return Ok(());
+        }
+        let column = TermColumn::from_items(Column::from_index(schema, index));
+        if self.find_postings(&column).is_none() {
+            let mut builder = PostingsBuilder::new(column);
+            builder.append_rows(values)?;
+            self.insert_postings(builder.finish());
+        }
+        Ok(())
+    }
+
+    /// Returns the postings of `column`, if they are cached.
+    pub fn find_postings(&self, column: &TermColumn) -> Option<Arc<Postings>> {
+        lock(&self.postings).iter().find(|postings| postings.column == *column).cloned()
+    }
+
+    /// Caches `postings`, which must have all rows of the batch.
+    pub fn insert_postings(&self, postings: Postings) -> Arc<Postings> {
+        let (mut cached, postings) = (lock(&self.postings), Arc::new(postings));
+        cached.retain(|other| other.column != postings.column);
+        cached.push(postings.clone());
+        postings
     }
 
     pub(super) fn find_matches(&self, expression: &Expression) -> Option<PartialMatches> {

@@ -1,14 +1,11 @@
-//! Dictionary codes for string and binary columns with few distinct values, and for lists of them.
+//! Dictionary codes for string and binary columns with few distinct values.
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, GenericListArray, OffsetSizeTrait, UInt8Array, UInt16Array,
-    UInt32Array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, UInt8Array, UInt16Array, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{BinaryType, LargeBinaryType, LargeUtf8Type, Utf8Type};
-use arrow::datatypes::{ByteArrayType, DataType, Field};
+use arrow::datatypes::{ByteArrayType, DataType};
 use foldhash::HashMap;
 
 use super::matcher::Matcher;
@@ -33,8 +30,6 @@ impl Dictionary {
             DataType::LargeUtf8 => Self::encode_bytes::<LargeUtf8Type>(array),
             DataType::Binary => Self::encode_bytes::<BinaryType>(array),
             DataType::LargeBinary => Self::encode_bytes::<LargeBinaryType>(array),
-            DataType::List(_) => Self::encode_lists(array.as_list::<i32>()),
-            DataType::LargeList(_) => Self::encode_lists(array.as_list::<i64>()),
             _ => None,
         }
     }
@@ -64,26 +59,13 @@ impl Dictionary {
         Some(Self { values: take(array, &UInt32Array::from(first_rows), None).ok()?, codes })
     }
 
-    fn encode_lists<O: OffsetSizeTrait>(lists: &GenericListArray<O>) -> Option<Self> {
-        let Self { values, codes } = Self::build(lists.values())?;
-        let item = Field::new_list_field(codes.data_type().clone(), true).into();
-        let codes = GenericListArray::new(item, lists.offsets().clone(), codes, None);
-        Some(Self { values, codes: Arc::new(codes) })
-    }
-
     /// Returns the matcher that gives on the codes what `matcher` gives on the column.
     pub fn translate_matcher(&self, matcher: &Matcher) -> Result<Matcher> {
-        if let Matcher::AnyItem(item_matcher) = matcher {
-            return Ok(Matcher::AnyItem(Box::new(self.translate_matcher(item_matcher)?)));
-        }
         let matches = matcher.match_values(&self.values)?;
         Ok(Matcher::from_keys(matches.set_indices().map(|code| code as i128).collect()))
     }
 
-    /// Returns the size of the values and the codes. A list's offsets belong to its column.
     pub fn memory_bytes(&self) -> usize {
-        let data = self.codes.to_data();
-        let codes = data.child_data().first().unwrap_or(&data);
-        self.values.get_array_memory_size() + codes.get_array_memory_size()
+        self.values.get_array_memory_size() + self.codes.get_array_memory_size()
     }
 }

@@ -1,6 +1,7 @@
 //! Evaluates each condition only on the rows that earlier ones left undecided, in short steps.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array};
@@ -12,6 +13,7 @@ use super::column::Column;
 use super::comparison::ColumnComparison;
 use super::expression::{Conjunct, Expression};
 use super::matcher::Matcher;
+use super::postings::{Postings, find_postings};
 use super::truth::{TruthValues, subtract_rows};
 use crate::Result;
 
@@ -25,6 +27,7 @@ const MAX_ROWS_PER_DICTIONARY_CANDIDATE: usize = 32;
 pub(super) struct Evaluator<'a> {
     pub batch: &'a RecordBatch,
     pub cache: Option<&'a EvaluationCache>,
+    pub postings: &'a [Arc<Postings>],
 }
 
 impl Evaluator<'_> {
@@ -68,6 +71,11 @@ impl Evaluator<'_> {
     ) -> Result<TruthValues> {
         end_step().await;
         let (batch, row_count) = (self.batch, self.batch.num_rows());
+        if let Expression::Match(column, matcher) = expression
+            && let Some(postings) = find_postings(self.postings, column, matcher)
+        {
+            return Ok(postings.match_rows(matcher));
+        }
         Ok(match expression {
             Expression::Constant(value) => TruthValues::from_constant(*value, row_count),
             Expression::And(operands) => {

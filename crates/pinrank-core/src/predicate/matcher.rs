@@ -17,6 +17,8 @@ use foldhash::quality::FixedState;
 
 use super::comparison::Operator;
 use super::like::match_pattern;
+use super::set_tests::Constants;
+use super::terms::match_words;
 use crate::Result;
 use crate::scalar::compute_float_key;
 use crate::schema::convert_to_large_list;
@@ -42,8 +44,10 @@ pub(super) enum Matcher {
         pattern: ArrayRef,
         ignores_case: bool,
     },
-    /// Matches a list with a matching item.
+    /// Matches a list with an item that equals one of the inner matcher's constants.
     AnyItem(Box<Matcher>),
+    /// Matches a string, or a list of strings, that has all of these folded words. They ascend.
+    AllWords(Vec<Vec<u8>>),
 }
 
 /// Evaluates `$body` with `$keys` bound to the keys of `$array`, in their narrowest integer type.
@@ -102,7 +106,7 @@ impl Matcher {
             Self::BytesSet(_) => 32,
             Self::AnyItem(item_matcher) => 8 + 4 * item_matcher.estimate_cost(),
             Self::Like { ignores_case: false, .. } => 128,
-            Self::Like { ignores_case: true, .. } => 512,
+            Self::Like { ignores_case: true, .. } | Self::AllWords(_) => 512,
         }
     }
 
@@ -113,8 +117,28 @@ impl Matcher {
             Self::KeyTable { is_match, .. } => Some(is_match.iter().filter(|&&item| item).count()),
             Self::KeySet(keys) => Some(keys.len()),
             Self::BytesSet(values) => Some(values.len()),
-            Self::Like { .. } | Self::AnyItem(_) => None,
+            Self::Like { .. } | Self::AnyItem(_) | Self::AllWords(_) => None,
         }
+    }
+
+    /// Returns the accepted values of a test for equality, or `None` for other tests.
+    pub fn list_constants(&self) -> Option<Constants> {
+        Some(match self {
+            // A range with two bounds comes from a literal for each of its keys.
+            Self::KeyRange(range) if *range.start() > i128::MIN && *range.end() < i128::MAX => {
+                Constants::Keys(range.clone().collect())
+            }
+            Self::KeyTable { start, is_match } => {
+                let offsets = (0..is_match.len()).filter(|&offset| is_match[offset]);
+                Constants::Keys(offsets.map(|offset| start + offset as i128).collect())
+            }
+            Self::KeySet(keys) => Constants::Keys(keys.clone()),
+            Self::Bytes(Operator::Equal, value) => {
+                Constants::Bytes([value.clone()].into_iter().collect())
+            }
+            Self::BytesSet(values) => Constants::Bytes(values.clone()),
+            _ => return None,
+        })
     }
 
     /// Returns a hash that is equal for equal matchers.
@@ -130,16 +154,13 @@ impl Matcher {
                 state.hash_one(pattern.to_data().buffers().last().map(|text| text.as_slice()))
             }
             Self::AnyItem(item_matcher) => item_matcher.hash_constants(),
+            Self::AllWords(words) => state.hash_one(words),
         }
     }
 
-    /// Returns whether the tested values are strings or binary values.
+    /// Returns whether a dictionary of the tested values can answer the test.
     pub fn reads_bytes(&self) -> bool {
-        match self {
-            Self::KeyRange(_) | Self::KeyTable { .. } | Self::KeySet(_) => false,
-            Self::Bytes(..) | Self::BytesSet(_) | Self::Like { .. } => true,
-            Self::AnyItem(item_matcher) => item_matcher.reads_bytes(),
-        }
+        matches!(self, Self::Bytes(..) | Self::BytesSet(_) | Self::Like { .. })
     }
 
     /// Returns the matching rows of `array`. The result for a null is arbitrary.
@@ -167,6 +188,7 @@ impl Matcher {
             }
             Self::BytesSet(set) => match_bytes(array, |value| set.contains(value)),
             Self::Like { pattern, ignores_case } => match_pattern(array, pattern, *ignores_case)?,
+            Self::AllWords(words) => match_words(array, words)?,
             Self::AnyItem(item_matcher) => match array.as_list_opt::<i32>() {
                 Some(lists) => item_matcher.match_any_item(lists)?,
                 None => item_matcher.match_any_item(&convert_to_large_list(array)?)?,

@@ -13,9 +13,14 @@ mod key_dictionary;
 mod like;
 mod matcher;
 mod parser;
+mod postings;
+mod set_tests;
+mod sort_order;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod truth;
+mod words;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
@@ -29,14 +34,15 @@ use arrow::datatypes::{Field, Schema};
 use foldhash::quality::FixedState;
 
 pub use self::cache::EvaluationCache;
-use self::column::Column;
 use self::evaluator::Evaluator;
 use self::expression::Conjunct;
 pub use self::key_column::{ColumnKeys, KeyColumn};
 pub use self::key_condition::{KeyCondition, KeyPage, KeyPredicate};
 pub use self::key_dictionary::{KeyDictionary, KeyLease};
 use self::matcher::Matcher;
-pub use self::parser::MAX_PREDICATE_BYTES;
+pub use self::parser::{MAX_PREDICATE_BYTES, find_term_function};
+pub use self::postings::{Postings, PostingsBuilder, TermColumn};
+pub use self::sort_order::{SortOrder, count_values};
 use crate::{Result, TableSchema};
 
 /// The conjuncts of a longer text are not cached, because a cache entry keeps its expression.
@@ -50,6 +56,8 @@ pub struct Predicate {
     columns: Arc<[usize]>,
     /// A hash of the columns and constants.
     fingerprint: u64,
+    /// See [`Self::attach_postings`].
+    postings: Vec<Arc<Postings>>,
 }
 
 impl PartialEq for Predicate {
@@ -87,7 +95,12 @@ impl Predicate {
             });
         }
         let columns = columns.into_iter().collect();
-        Self { conjuncts: conjuncts.into(), columns, fingerprint: hasher.finish() }
+        Self {
+            conjuncts: conjuncts.into(),
+            columns,
+            fingerprint: hasher.finish(),
+            postings: Vec::new(),
+        }
     }
 
     /// Returns the indexes of the columns that the predicate reads, ascending.
@@ -104,15 +117,11 @@ impl Predicate {
     /// row for which this one is.
     pub fn restrict_to_columns(&self, columns: &[usize]) -> Self {
         let is_available = |conjunct: &&Conjunct| {
-            let mut is_available = true;
-            let mut check = |column: &Column, _: Option<&Matcher>| {
-                is_available &= columns.contains(&column.path[0]);
-            };
-            conjunct.expression.visit_columns(&mut check);
-            is_available
+            self.list_value_columns(conjunct).iter().all(|column| columns.contains(column))
         };
         Self {
             columns: self.columns.iter().copied().filter(|item| columns.contains(item)).collect(),
+            postings: self.postings.clone(),
             ..Self::from_conjuncts(self.conjuncts.iter().filter(is_available).cloned().collect())
         }
     }
@@ -138,7 +147,9 @@ impl Predicate {
         batch: &RecordBatch,
         cache: Option<&EvaluationCache>,
     ) -> Result<BooleanBuffer> {
-        Evaluator { batch, cache }.evaluate_conjuncts(&self.conjuncts).await
+        Evaluator { batch, cache, postings: &self.postings }
+            .evaluate_conjuncts(&self.conjuncts)
+            .await
     }
 
     /// Converts a batch that has only [`Self::columns`] into one that can be evaluated.

@@ -5,23 +5,27 @@
 
 use std::collections::BTreeSet;
 
+use arrow::compute::SortOptions;
 use sqlparser::dialect::{Dialect, GenericDialect};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 
 use super::binder::{
-    Operand, bind_array_has, bind_comparison, bind_in_list, bind_is_null, bind_like,
+    Operand, bind_array_has, bind_array_has_items, bind_comparison, bind_in_list, bind_is_null,
+    bind_like, bind_match,
 };
 use super::column::Column;
 use super::comparison::Operator;
 use super::expression::Expression;
+use super::set_tests::{create_conjunction, create_disjunction};
 use crate::scalar::Literal;
 use crate::{Error, Result, TableSchema};
 
 /// The size limit of the text of a predicate.
 pub const MAX_PREDICATE_BYTES: usize = 1 << 20;
 const MAX_NESTING_DEPTH: usize = 64;
+const MAX_SORT_KEY_COUNT: usize = 16;
 
 /// Each condition costs one pass over a column.
 const MAX_CONDITION_COUNT: usize = 10_000;
@@ -31,21 +35,40 @@ pub(super) fn parse_predicate(
     text: &str,
     schema: &TableSchema,
 ) -> Result<(Expression, BTreeSet<usize>)> {
-    if text.len() > MAX_PREDICATE_BYTES {
-        return Err(Error::invalid_argument(format!(
-            "{} bytes exceed the limit of {MAX_PREDICATE_BYTES}",
-            text.len()
-        )));
-    }
-    let tokens = Tokenizer::new(&PredicateDialect, text).tokenize_with_location();
-    let tokens = tokens.map_err(Error::invalid_argument)?;
-    tokens.iter().try_for_each(check_unambiguous)?;
-    let tokens = Parser::new(&PredicateDialect).with_tokens_with_locations(tokens);
-    let mut parser =
-        PredicateParser { tokens, schema, depth: 0, condition_count: 0, columns: BTreeSet::new() };
+    let mut parser = PredicateParser::new(text, schema)?;
     let operand = parser.parse_disjunction()?;
     parser.expect_token(&Token::EOF, "AND, OR or the end of the predicate")?;
     Ok((operand.into_condition()?, parser.columns))
+}
+
+/// Parses the text after SQL's `ORDER BY`. Nulls are last by default, in either direction.
+pub(super) fn parse_sort_keys(
+    text: &str,
+    schema: &TableSchema,
+) -> Result<Vec<(Column, SortOptions)>> {
+    let (mut parser, mut keys) = (PredicateParser::new(text, schema)?, Vec::new());
+    while keys.is_empty() || parser.tokens.consume_token(&Token::Comma) {
+        if keys.len() == MAX_SORT_KEY_COUNT {
+            return Err(Error::invalid_argument(format!(
+                "the column count exceeds the limit of {MAX_SORT_KEY_COUNT}"
+            )));
+        }
+        keys.push(parser.parse_sort_key()?);
+    }
+    parser.expect_token(&Token::EOF, "ASC, DESC, NULLS, ',' or the end of the order")?;
+    Ok(keys)
+}
+
+/// Returns the first function in `text` that release 0.2.0 lacks.
+pub fn find_term_function(text: &str) -> Option<&'static str> {
+    let mut tokens = Tokenizer::new(&PredicateDialect, text).tokenize().ok()?;
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    tokens.windows(2).find_map(|pair| match pair {
+        [Token::Word(word), Token::LParen] => ["match", "array_has_any", "array_has_all"]
+            .into_iter()
+            .find(|name| word.value.eq_ignore_ascii_case(name)),
+        _ => None,
+    })
 }
 
 /// Has the names of [`GenericDialect`], which would also expand a `/*! */` comment into tokens.
@@ -91,10 +114,40 @@ struct PredicateParser<'a> {
     columns: BTreeSet<usize>,
 }
 
-impl PredicateParser<'_> {
+impl<'a> PredicateParser<'a> {
+    fn new(text: &str, schema: &'a TableSchema) -> Result<Self> {
+        if text.len() > MAX_PREDICATE_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "{} bytes exceed the limit of {MAX_PREDICATE_BYTES}",
+                text.len()
+            )));
+        }
+        let tokens = Tokenizer::new(&PredicateDialect, text).tokenize_with_location();
+        let tokens = tokens.map_err(Error::invalid_argument)?;
+        tokens.iter().try_for_each(check_unambiguous)?;
+        let tokens = Parser::new(&PredicateDialect).with_tokens_with_locations(tokens);
+        Ok(Self { tokens, schema, depth: 0, condition_count: 0, columns: BTreeSet::new() })
+    }
+
+    fn parse_sort_key(&mut self) -> Result<(Column, SortOptions)> {
+        let token = self.tokens.next_token();
+        let Token::Word(name) = &token.token else {
+            return Err(create_syntax_error("a column", &token));
+        };
+        let column = self.parse_column(name)?;
+        let direction = self.tokens.parse_one_of_keywords(&[Keyword::ASC, Keyword::DESC]);
+        let mut nulls_first = false;
+        if self.tokens.parse_keyword(Keyword::NULLS) {
+            let keyword = self.tokens.parse_one_of_keywords(&[Keyword::FIRST, Keyword::LAST]);
+            nulls_first =
+                keyword.ok_or_else(|| self.create_error("FIRST or LAST"))? == Keyword::FIRST;
+        }
+        Ok((column, SortOptions { descending: direction == Some(Keyword::DESC), nulls_first }))
+    }
+
     fn parse_disjunction(&mut self) -> Result<Operand> {
-        self.parse_chain(Keyword::OR, Expression::Or, |parser| {
-            parser.parse_chain(Keyword::AND, Expression::And, Self::parse_negation)
+        self.parse_chain(Keyword::OR, create_disjunction, |parser| {
+            parser.parse_chain(Keyword::AND, create_conjunction, Self::parse_negation)
         })
     }
 
@@ -201,10 +254,48 @@ impl PredicateParser<'_> {
 
     fn parse_list(&mut self) -> Result<Vec<Operand>> {
         self.expect_token(&Token::LParen, "'('")?;
+        self.parse_items(&Token::RParen, "',' or ')'")
+    }
+
+    /// Parses a call of the function `name`, from its opening parenthesis on.
+    fn parse_call(&mut self, name: &str) -> Result<Expression> {
+        match name.to_ascii_lowercase().as_str() {
+            "array_has" => bind_array_has(&self.parse_nested(Self::parse_list)?),
+            "match" => bind_match(&self.parse_nested(Self::parse_list)?),
+            name @ ("array_has_any" | "array_has_all") => {
+                let (list, items) = self.parse_nested(Self::parse_list_arguments)?;
+                let requires_all = name == "array_has_all";
+                self.count_conditions(if requires_all {
+                    items.len().saturating_sub(1)
+                } else {
+                    0
+                })?;
+                bind_array_has_items(name, requires_all, &list, &items)
+            }
+            _ => Err(Error::invalid_argument(format!(
+                "function '{name:.64}' is not supported (only array_has, array_has_any, \
+                 array_has_all and match are)"
+            ))),
+        }
+    }
+
+    /// Parses `(operand, [items])`, with an optional `ARRAY` before the bracket.
+    fn parse_list_arguments(&mut self) -> Result<(Operand, Vec<Operand>)> {
+        self.expect_token(&Token::LParen, "'('")?;
+        let operand = self.parse_operand()?;
+        self.expect_token(&Token::Comma, "','")?;
+        let _ = self.tokens.parse_keyword(Keyword::ARRAY);
+        self.expect_token(&Token::LBracket, "a list such as ['a', 'b']")?;
+        let items = self.parse_items(&Token::RBracket, "',' or ']'")?;
+        self.expect_token(&Token::RParen, "')'")?;
+        Ok((operand, items))
+    }
+
+    fn parse_items(&mut self, end: &Token, separators: &str) -> Result<Vec<Operand>> {
         let mut items = Vec::new();
-        while !self.tokens.consume_token(&Token::RParen) {
+        while !self.tokens.consume_token(end) {
             if !items.is_empty() {
-                self.expect_token(&Token::Comma, "',' or ')'")?;
+                self.expect_token(&Token::Comma, separators)?;
             }
             items.push(self.parse_operand()?);
         }
@@ -257,15 +348,7 @@ impl PredicateParser<'_> {
                 self.tokens.advance_token();
                 Operand::Literal(literal)
             }
-            (_, Token::LParen) if word.value.eq_ignore_ascii_case("array_has") => {
-                Operand::Condition(bind_array_has(&self.parse_nested(Self::parse_list)?)?)
-            }
-            (_, Token::LParen) => {
-                return Err(Error::invalid_argument(format!(
-                    "function '{:.64}' is not supported (only array_has is)",
-                    word.value
-                )));
-            }
+            (_, Token::LParen) => Operand::Condition(self.parse_call(&word.value)?),
             _ => Operand::Column(self.parse_column(word)?),
         })
     }

@@ -1,5 +1,7 @@
 mod caching;
 mod properties;
+mod sort_order;
+mod terms;
 
 use arrow::array::Float32Array;
 use serde_json::json;
@@ -82,6 +84,12 @@ fn predicates_select_the_expected_rows() {
         ("time BETWEEN '0001-01-01T00:00:00Z' AND '9999-12-31T00:00:00Z'", &[0, 1]),
         ("array_has(tags, 'pet')", &[0]),
         ("NOT ARRAY_HAS(tags, '')", &[0, 1]),
+        ("array_has_any(tags, ['dog', 'pet'])", &[0]),
+        ("NOT array_has_any(tags, ['dog', NULL])", &[]),
+        ("NOT array_has_all(tags, ['cat', NULL])", &[1]),
+        ("array_has_all(tags, [])", &[0, 1]),
+        ("match(caption, 'CAT emile')", &[0]),
+        ("NOT match(caption, 'of') AND NOT match(tags, 'cat dog')", &[0, 1]),
         ("exif.iso <= 100", &[0]),
         ("hash = X'ff' AND hash IN (X'ff', X'01') AND hash > X'0000'", &[1]),
         ("key = '00112233-4455-6677-8899-AABBCCDDEEFF'", &[0]),
@@ -127,6 +135,11 @@ fn invalid_predicates_are_refused() {
         ("id LIKE '1%'", "LIKE takes a string"),
         ("image = 'a'", "supports only IS NULL"),
         ("array_has(caption, 'a')", "takes a list"),
+        ("array_has_any(tags, 'a')", "expected a list such as ['a', 'b']"),
+        ("array_has_all(tags, [caption])", "takes a column and a list of literals"),
+        ("array_has_all(caption, [])", "array_has_all takes a list, not Utf8"),
+        ("match(id, 'a')", "match takes a string or a list of strings, not Int64"),
+        ("match(caption, ' ?!')", "at least one word"),
         ("lower(caption) = 'a'", "function 'lower' is not supported"),
     ] {
         assert_refused(find_matches(&create_photos(), text), expected_text);
@@ -152,6 +165,7 @@ fn predicates_past_the_limits_are_refused() {
         ("(", 100_000),
         ("NOT ", 100_000),
         ("array_has(", 50_000),
+        ("array_has_any(tags, [", 20_000),
         ("id = 1 OR ", 50_000),
         ("(id = 1) OR ", 10_001),
         ("(id = 1) IS TRUE OR ", 5_001),

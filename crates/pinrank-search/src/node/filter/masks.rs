@@ -96,6 +96,22 @@ impl FilterMaskCache {
         Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
     }
 
+    /// Like [`Self::get_masks`], for a predicate that a node has derived and will not see again.
+    pub async fn evaluate_once(
+        &self,
+        loaded: &PartSegments,
+        offsets: &[usize],
+        predicate: Predicate,
+        max_backlog: Duration,
+    ) -> Result<Vec<Arc<RowMask>>> {
+        let filter =
+            &Arc::new(ParsedFilter::new(predicate, 0, hash_schema(&loaded.snapshot.schema)));
+        let predicate = &filter.predicate;
+        let request =
+            MaskRequest { filter, predicate, is_cached: false, is_scanned: false, max_backlog };
+        self.get_masks(loaded, offsets, request).await
+    }
+
     /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
     /// the evaluations of queries do not queue behind it.
     pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
@@ -155,14 +171,15 @@ impl FilterMaskCache {
     ) -> Result<Arc<RowMask>> {
         metrics::FILTER_EVALUATIONS.inc();
         let (segment, predicate) = (segment.clone(), request.predicate.clone());
-        segment.usage.filter_columns.lock().extend(predicate.columns());
+        let indexed = segment.attach_postings(&predicate).await?;
+        segment.usage.filter_columns.lock().extend(indexed.columns());
         if let SegmentRows::File(rows) = segment.get_rows() {
-            rows.load_filter_columns(predicate.columns()).await?;
+            rows.load_filter_columns(indexed.columns()).await?;
         }
-        let cost_class = classify_cost(&segment, &predicate, segment.row_count() as u64);
+        let cost_class = classify_cost(&segment, &indexed, segment.row_count() as u64);
         let is_scanned = request.is_scanned;
         let evaluation = async move {
-            let matches = segment.evaluate_filter(&predicate).await?;
+            let matches = segment.evaluate_filter(&predicate, &indexed).await?;
             Ok(Arc::new(match is_scanned {
                 true => segment.get_index().create_mask(&matches),
                 false => RowMask::from_selection(&matches),

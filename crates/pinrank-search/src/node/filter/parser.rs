@@ -32,6 +32,11 @@ pub(crate) struct ParsedFilter {
 }
 
 impl ParsedFilter {
+    pub fn new(predicate: Predicate, text_bytes: usize, schema_hash: u64) -> Self {
+        let (keyed, residual) = predicate.split_key_conjuncts();
+        Self { predicate, keyed, residual, text_bytes, schema_hash }
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
         self.text_bytes * PREDICATE_BYTES_PER_TEXT_BYTE
     }
@@ -69,8 +74,7 @@ impl FilterParser {
         let (text, schema, text_bytes) = (text.clone(), schema.clone(), text.len());
         let parse = move || {
             let predicate = Predicate::parse(&text, &schema)?;
-            let (keyed, residual) = predicate.split_key_conjuncts();
-            Ok(Arc::new(ParsedFilter { predicate, keyed, residual, text_bytes, schema_hash }))
+            Ok(Arc::new(ParsedFilter::new(predicate, text_bytes, schema_hash)))
         };
         let filter = run_computation(text_bytes > MAX_INLINE_TEXT_BYTES, parse).await?;
         if self.use_counts.record_use(&key) > 1 {

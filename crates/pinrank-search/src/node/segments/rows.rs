@@ -31,6 +31,24 @@ pub(crate) enum SegmentRows {
     File(Arc<FileRows>),
 }
 
+impl SegmentRows {
+    /// A column that was added after the segment was written is null, and has no values.
+    pub fn has_column(&self, column: usize) -> bool {
+        match self {
+            Self::Memory(columns) => column < columns.len(),
+            Self::File(rows) => column < rows.file.column_sizes().len(),
+        }
+    }
+
+    /// Returns a column that the segment has, if it is in memory.
+    pub fn find_column(&self, column: usize) -> Option<ArrayRef> {
+        match self {
+            Self::Memory(columns) => Some(columns[column].clone()),
+            Self::File(rows) => rows.use_column(column),
+        }
+    }
+}
+
 pub(crate) struct FileRows {
     pub file: Arc<RowFile>,
     /// Whole columns with their indexes, the most recently used first.
@@ -140,7 +158,7 @@ impl FileRows {
 
 impl LoadedSegment {
     /// Keeps in memory the small columns that only the general evaluator can test, such as lists of
-    /// keywords, and builds their dictionaries. Otherwise the first filter on one would read every
+    /// keywords, and builds their dictionaries or postings. Otherwise the first filter on one would read every
     /// row file of the node. It blocks, and follows [`Self::encode_filter_columns`].
     pub fn prepare_uncoded_columns(&self, schema: &TableSchema) -> Result<()> {
         if self.row_count() < MIN_SPECULATIVE_ROW_COUNT {
@@ -182,30 +200,27 @@ impl LoadedSegment {
             }
         };
         for (column, array) in columns.into_iter().zip(&arrays) {
-            self.filter_cache.prepare_column(column, array);
+            self.filter_cache.prepare_column(schema, column, array)?;
         }
         Ok(())
     }
 
     /// Returns the rows that satisfy `predicate` without patches, in steps as
-    /// [`Predicate::evaluate_in_steps`] does.
-    pub async fn evaluate_filter(&self, predicate: &Predicate) -> Result<BooleanBuffer> {
+    /// [`Predicate::evaluate_in_steps`] does. `indexed` is its [`Self::attach_postings`].
+    pub async fn evaluate_filter(
+        &self,
+        predicate: &Predicate,
+        indexed: &Predicate,
+    ) -> Result<BooleanBuffer> {
         let (rows, row_count, cache) =
             (self.get_rows(), self.row_count(), Some(&self.filter_cache));
-        let column_count = match &rows {
-            SegmentRows::Memory(columns) => columns.len(),
-            SegmentRows::File(rows) => rows.file.column_sizes().len(),
+        let split_columns = |predicate: &Predicate| -> (Vec<usize>, Vec<usize>) {
+            predicate.columns().iter().partition(|&&column| rows.has_column(column))
         };
-        // A column that was added after the segment was written is null, and needs no values.
-        let columns = predicate.columns();
-        let (stored, absent) =
-            columns.split_at(columns.partition_point(|&index| index < column_count));
-        let find_values = |&column: &usize| match &rows {
-            SegmentRows::Memory(columns) => Some((column, columns[column].clone())),
-            SegmentRows::File(rows) => Some((column, rows.use_column(column)?)),
-        };
+        let (stored, absent) = split_columns(indexed);
+        let find_values = |&column: &usize| Some((column, rows.find_column(column)?));
         let (resident, values): (Vec<_>, Vec<_>) = stored.iter().filter_map(find_values).unzip();
-        let partial = predicate.restrict_to_columns(&[&resident, absent].concat());
+        let partial = indexed.restrict_to_columns(&[&resident[..], &absent].concat());
         let batch = partial.create_batch(&values, row_count)?;
         let candidates = partial.evaluate_in_steps(&batch, cache).await?;
         let SegmentRows::File(rows) = &rows else { return Ok(candidates) };
@@ -215,8 +230,9 @@ impl LoadedSegment {
         let mut matches = BooleanBufferBuilder::new(row_count);
         matches.append_n(row_count, false);
         let candidates = Vec::from_iter(candidates.set_indices_u32());
-        for positions in rows.file.split_reads(&candidates, stored) {
-            let values = rows.file.read_rows(positions, stored)?;
+        let (stored, _) = split_columns(predicate);
+        for positions in rows.file.split_reads(&candidates, &stored) {
+            let values = rows.file.read_rows(positions, &stored)?;
             let batch = predicate.create_batch(&values, positions.len())?;
             for index in predicate.evaluate_in_steps(&batch, None).await?.set_indices() {
                 matches.set_bit(positions[index] as usize, true);

@@ -55,9 +55,15 @@ impl SearchService {
             offsets.push(offset);
         }
         let max_backlog = self.config.get_max_backlog(operation.priority);
-        for (is_coded, predicate, is_cached) in
-            [(true, filter.residual.as_ref(), true), (false, Some(&filter.predicate), is_recurring)]
-        {
+        // Unlike other residuals, a test of words or list items is evaluated alone from its first use on.
+        let is_residual_cached = filter.residual.as_ref().is_some_and(|residual| {
+            !residual.tests_only_terms()
+                || self.filter_masks.slots.record_use(residual, MIN_USE_COUNT)
+        });
+        for (is_coded, predicate, is_cached) in [
+            (true, filter.residual.as_ref(), is_residual_cached),
+            (false, Some(&filter.predicate), is_recurring),
+        ] {
             let Some(predicate) = predicate else { continue };
             let (masked_targets, masked_offsets): (Vec<_>, Vec<_>) = (targets.iter_mut())
                 .zip(offsets.iter().map(|&offset| offset as usize))
@@ -111,11 +117,13 @@ impl SearchService {
         Ok(shared)
     }
 
-    /// A residual is evaluated on all rows only if it recurs in different filters. Otherwise the general
-    /// evaluator takes the whole filter, and tests the residual only on the rows that the rest selects.
+    /// A residual is evaluated on all rows only if postings answer it, or if it recurs in different
+    /// filters. Otherwise the general evaluator takes the whole filter, and tests the residual only on
+    /// the rows that the rest selects.
     fn should_use_codes(&self, filter: &ParsedFilter, is_recurring: bool) -> bool {
         let slots = &self.filter_masks.slots;
         filter.residual.as_ref().is_none_or(|residual| match is_recurring {
+            _ if residual.tests_only_terms() => true,
             true => slots.has_slots(residual),
             false => slots.record_use(residual, MIN_CHEAP_USE_COUNT),
         })

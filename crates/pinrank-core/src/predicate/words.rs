@@ -1,0 +1,126 @@
+//! The words of a text, as `match` compares them. See journal/word-filters.md.
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+use unicode_segmentation::UnicodeSegmentation;
+
+/// Splits texts into folded words.
+#[derive(Default)]
+pub(super) struct WordSplitter {
+    folded: String,
+}
+
+impl WordSplitter {
+    /// Calls `visit` with each word of `text`. A word has only letters, digits and marks, and ends at
+    /// each of Unicode's word boundaries.
+    pub fn visit_words(&mut self, text: &str, mut visit: impl FnMut(&[u8])) {
+        self.folded.clear();
+        if text.is_ascii() {
+            self.folded.push_str(text);
+            self.folded.make_ascii_lowercase();
+            let words = self.folded.as_bytes().split(|byte| !byte.is_ascii_alphanumeric());
+            return words.filter(|word| !word.is_empty()).for_each(visit);
+        }
+        // Symbols are replaced first, because `™` would decompose into letters.
+        let characters = text.chars().filter(|&character| !is_ignored(character));
+        for character in characters.map(replace_separator).nfkd() {
+            self.append_folded(character);
+        }
+        self.folded.unicode_words().for_each(|word| visit(word.as_bytes()));
+    }
+
+    fn append_folded(&mut self, character: char) {
+        if character.is_ascii() {
+            return self.folded.push(replace_separator(character).to_ascii_lowercase());
+        }
+        if is_ignored(character) {
+            return;
+        }
+        // The round trip unifies the letters that have one capital, such as `ß` and `ss`.
+        let lowercase = replace_separator(character).to_lowercase();
+        for letter in lowercase.flat_map(char::to_uppercase).flat_map(char::to_lowercase) {
+            match letter {
+                'æ' => self.folded.push_str("ae"),
+                'œ' => self.folded.push_str("oe"),
+                'đ' | 'ð' => self.folded.push('d'),
+                'ħ' => self.folded.push('h'),
+                'ł' => self.folded.push('l'),
+                'ø' => self.folded.push('o'),
+                'ŧ' => self.folded.push('t'),
+                _ => self.folded.push(letter),
+            }
+        }
+    }
+}
+
+fn replace_separator(character: char) -> char {
+    if character.is_alphanumeric() || is_combining_mark(character) { character } else { ' ' }
+}
+
+/// Returns whether `character` is an accent, an optional vowel point or an invisible format character.
+/// Other marks, such as the vowel signs of Devanagari and the voicing marks of kana, distinguish words.
+fn is_ignored(character: char) -> bool {
+    match character {
+        // The blocks of combining diacritical marks.
+        '\u{300}'..='\u{36F}' | '\u{1AB0}'..='\u{1AFF}' | '\u{1DC0}'..='\u{1DFF}' => true,
+        '\u{20D0}'..='\u{20FF}' | '\u{FE20}'..='\u{FE2F}' => true,
+        // The marks of Hebrew and Arabic, and the tatweel.
+        '\u{590}'..='\u{6FF}' => is_combining_mark(character) || character == '\u{640}',
+        // The soft hyphen, joiners, directional marks and variation selectors.
+        '\u{AD}' | '\u{200C}'..='\u{200F}' | '\u{2060}' | '\u{FEFF}' => true,
+        '\u{FE00}'..='\u{FE0F}' | '\u{E0100}'..='\u{E01EF}' => true,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn split_words(text: &str) -> String {
+        let mut words = Vec::new();
+        WordSplitter::default().visit_words(text, |word| words.push(word.to_vec()));
+        String::from_utf8(words.join(&b'|')).unwrap()
+    }
+
+    #[test]
+    fn words_are_split_and_folded() {
+        for (text, expected) in [
+            ("A red-TRAM, no_1 (1969).", "a|red|tram|no|1|1969"),
+            ("Ústí U\u{301}sti\u{301} l’Église", "usti|usti|l|eglise"),
+            (
+                "Straße STRAẞE Łódź Tromsø Œuvre İzmir ılık",
+                "strasse|strasse|lodz|tromso|oeuvre|izmir|ilik",
+            ),
+            ("ﬁlm Ｔｒａｍ Acme™ m² co\u{AD}operate", "film|tram|acme|m2|cooperate"),
+            ("ΟΔΌΣ οδός Ёлка", "οδοσ|οδοσ|елка"),
+            ("東京タワー ｶﾞｽ", "東|京|タワー|カ\u{3099}ス"),
+            ("कुल कल", "कुल|कल"),
+            ("שָׁלוֹם كَتَبَ", "שלום|كتب"),
+            ("❤\u{FE0F}tram …", "tram"),
+        ] {
+            assert_eq!(split_words(text), expected);
+        }
+    }
+
+    #[test]
+    fn ascii_text_has_the_same_words_beside_other_characters() {
+        for character in '\0'..='\u{7F}' {
+            let text = format!("aB{character}c 1{character}2 3d{character}{character}");
+            assert_eq!(split_words(&format!("{text} …")), split_words(&text));
+        }
+    }
+
+    #[test]
+    fn equivalent_forms_and_cases_have_equal_words() {
+        for character in ('\0'..='\u{FFFF}').filter(|character| character.is_alphabetic()) {
+            let text = format!("a{character}");
+            let expected = split_words(&text);
+            assert_eq!(split_words(&String::from_iter(text.nfd())), expected, "{character:?}");
+            // Unicode capitalizes the iota subscript, which is an accent here, as a letter.
+            if !text.nfd().any(|character| character == '\u{345}') {
+                assert_eq!(split_words(&text.to_uppercase()), expected, "{character:?}");
+            }
+        }
+    }
+}
