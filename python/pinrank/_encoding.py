@@ -167,6 +167,14 @@ def resolve_table_id(version: object, table_id: object = None) -> Any:
     return version.table_id
 
 
+def create_rank_fields(
+    k: int | None, min_score: float | None, group_by: str | None, group_size: int | None
+) -> dict[str, object]:
+    """Return the fields of a search that decide which ranked rows it returns."""
+    k = 10 if k is None and min_score is None else k
+    return {"k": k, "min_score": min_score, "group_by": group_by, "group_size": group_size}
+
+
 def encode_request(
     fields: Mapping[str, object], vectors: Vectors | None = None
 ) -> tuple[str, bytes, int]:

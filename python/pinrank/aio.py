@@ -12,13 +12,13 @@ import functools
 import os
 import time
 from collections.abc import Callable, Coroutine, Mapping
-from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar, overload
 from weakref import WeakValueDictionary
 
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, Vectors
+from ._encoding import RowIds, Vectors, create_rank_fields
 from ._pandas import convert_to_pandas
 from .client import _WRITE_CANCELLATION, Client
 from .client import connect as connect_blocking
@@ -31,7 +31,7 @@ from .table import _ERASURE_POLL_SECONDS, Table
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
-    from .reader import ReadOptions
+    from .reader import CountOptions, ReadOptions
 
 __all__ = ["AsyncClient", "AsyncResult", "AsyncSnapshot", "AsyncTable", "connect"]
 
@@ -176,19 +176,20 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
     async def search(
         self,
         vectors: Vectors | None = None,
-        k: int = 10,
+        k: int | None = None,
         *,
         vector_ids: RowIds | None = None,
         vector_column: str | None = None,
         min_score: float | None = None,
+        group_by: str | None = None,
+        group_size: int | None = None,
         **options: Unpack[ReadOptions],
     ) -> AsyncResult:
         """Find exactly the best `k` rows for each query, in rank order."""
         fields = {
-            "k": k,
+            **create_rank_fields(k, min_score, group_by, group_size),
             "vector_ids": vector_ids,
             "vector_column": vector_column,
-            "min_score": min_score,
         }
         return await self._read_rows(fields, options, vectors)
 
@@ -196,11 +197,26 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         """Read the rows `ids` in that order, omitting those that do not exist."""
         return await self._read_rows({"ids": ids}, options)
 
-    async def scan(self, **options: Unpack[ReadOptions]) -> AsyncResult:
-        """Read every matching row, in an order that is fixed for each version."""
-        return await self._read_rows({"scan": True}, options)
+    async def scan(
+        self, *, order_by: str | None = None, **options: Unpack[ReadOptions]
+    ) -> AsyncResult:
+        """Read every matching row, in the order `order_by` or one that each version fixes."""
+        return await self._read_rows({"scan": True, "order_by": order_by}, options)
 
-    count_rows = _wrap_method(Reader.count_rows)
+    @overload
+    async def count_rows(
+        self, where: str | None = None, *, group_by: None = None, **options: Unpack[CountOptions]
+    ) -> int: ...
+
+    @overload
+    async def count_rows(
+        self, where: str | None = None, *, group_by: str, **options: Unpack[CountOptions]
+    ) -> dict[Any, int]: ...
+
+    async def count_rows(self, where: str | None = None, **options: Any) -> Any:
+        """Return the exact number of rows that match `where`, or that of each `group_by` value."""
+        return await asyncio.to_thread(self.blocking.count_rows, where, **options)
+
     get_schema = _wrap_method(Reader.get_schema)
 
     async def _read_rows(

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, overload
 
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, Vectors, encode_request
+from ._encoding import RowIds, Vectors, create_rank_fields, encode_request
 from .errors import InvalidArgumentError
 from .result import Result
 
@@ -17,21 +17,26 @@ if TYPE_CHECKING:
 
     from .client import Client
 
-    class ReadOptions(TypedDict, total=False):
+    class CountOptions(TypedDict, total=False):
+        """The keyword arguments that select the version of a count."""
+
+        version: int | None
+        tag: str | None
+        exclude_takedowns: bool
+
+    class ReadOptions(CountOptions, total=False):
         """The keyword arguments of every read."""
 
         where: str | None
         columns: Sequence[str] | None
         references: bool
-        version: int | None
-        tag: str | None
-        exclude_takedowns: bool
         takedown_version: int | None
         offset: int | None
         limit: int | None
         timeout_ms: int | None
 
 
+_COUNT_OPTIONS = ("version", "tag", "exclude_takedowns")
 _READ_OPTIONS = (
     "where",
     "columns",
@@ -65,27 +70,32 @@ class Reader:
     def search(
         self,
         vectors: Vectors | None = None,
-        k: int = 10,
+        k: int | None = None,
         *,
         vector_ids: RowIds | None = None,
         vector_column: str | None = None,
         min_score: float | None = None,
+        group_by: str | None = None,
+        group_size: int | None = None,
         **options: Unpack[ReadOptions],
     ) -> Result:
         """Find exactly the best `k` rows for each query, in rank order.
 
         The queries are `vectors`, which is one vector or a matrix with one in each row, or else the
         vectors of the rows `vector_ids`. Rows that score below `min_score` are omitted, and the
-        result's `row_counts` has the number that remain for each query.
+        result's `row_counts` has the number that remain for each query. Without `k`, the result has
+        all rows that reach `min_score`, or 10 rows if that is not set either.
+
+        With `group_by`, a row is skipped if `group_size` (default 1) better rows have its value of
+        that column. A row with null is never skipped.
 
         `vector_column` replaces the table's default. The search raises `InvalidArgumentError` if a
         row that matches `where` has no vector in that column.
         """
         fields = {
-            "k": k,
+            **create_rank_fields(k, min_score, group_by, group_size),
             "vector_ids": vector_ids,
             "vector_column": vector_column,
-            "min_score": min_score,
         }
         return self._read_rows(fields, options, vectors)
 
@@ -93,28 +103,44 @@ class Reader:
         """Read the rows `ids` in that order, omitting those that do not exist."""
         return self._read_rows({"ids": ids}, options)
 
-    def scan(self, **options: Unpack[ReadOptions]) -> Result:
-        """Read every matching row, in an order that is fixed for each version."""
-        return self._read_rows({"scan": True}, options)
+    def scan(self, *, order_by: str | None = None, **options: Unpack[ReadOptions]) -> Result:
+        """Read every matching row, in an order that is fixed for each version.
+
+        `order_by` sets the order, as in `"taken_at DESC, agency"`. Nulls are last unless a column
+        has `NULLS FIRST`, and the ID breaks ties.
+        """
+        return self._read_rows({"scan": True, "order_by": order_by}, options)
+
+    @overload
+    def count_rows(
+        self, where: str | None = None, *, group_by: None = None, **options: Unpack[CountOptions]
+    ) -> int: ...
+
+    @overload
+    def count_rows(
+        self, where: str | None = None, *, group_by: str, **options: Unpack[CountOptions]
+    ) -> dict[Any, int]: ...
 
     def count_rows(
         self,
         where: str | None = None,
         *,
-        version: int | None = None,
-        tag: str | None = None,
-        exclude_takedowns: bool = False,
-    ) -> int:
-        """Return the exact number of rows that match `where`."""
-        with self.scan(
-            where=where,
-            version=version,
-            tag=tag,
-            exclude_takedowns=exclude_takedowns,
-            columns=[],
-            limit=0,
-        ) as result:
-            return result.row_counts[0]
+        group_by: str | None = None,
+        **options: Unpack[CountOptions],
+    ) -> int | dict[Any, int]:
+        """Return the exact number of rows that match `where`.
+
+        With `group_by`, return the number for each value of that column, the greatest first.
+        """
+        if unknown_names := options.keys() - _COUNT_OPTIONS:
+            raise TypeError(
+                f"count_rows() got an unexpected keyword argument '{min(unknown_names)}'"
+            )
+        if group_by is None:
+            with self.scan(where=where, columns=[], limit=0, **options) as result:
+                return result.row_counts[0]
+        rows = self._read_rows({"count_by": group_by, "where": where}, options).to_arrow()
+        return dict(zip(*(column.to_pylist() for column in rows.columns), strict=True))
 
     def get_schema(self) -> pa.Schema:
         """Return the Arrow schema of all columns, with the ID column first."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._encoding import RowIds, Vectors, encode_request
+from ._encoding import RowIds, Vectors, create_rank_fields, encode_request
 from .errors import InvalidArgumentError, PinrankError
 from .reader import Reader
 from .records import TableVersion
@@ -47,12 +47,14 @@ class Snapshot(Reader):
     def plan_search(
         self,
         vectors: Vectors | None = None,
-        k: int = 10,
+        k: int | None = None,
         *,
         partitions: int = 1,
         vector_ids: RowIds | None = None,
         vector_column: str | None = None,
         min_score: float | None = None,
+        group_by: str | None = None,
+        group_size: int | None = None,
         where: str | None = None,
         columns: Sequence[str] | None = None,
         exclude_takedowns: bool = False,
@@ -61,18 +63,20 @@ class Snapshot(Reader):
 
         Reading the partitions in order gives the same rows as `search`.
         """
-        fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
-        options = {
-            "vector_column": vector_column,
-            "min_score": min_score,
-            "exclude_takedowns": exclude_takedowns,
+        fields = {
+            **create_rank_fields(k, min_score, group_by, group_size),
+            "vector_ids": vector_ids,
+            "where": where,
+            "columns": columns,
         }
+        options = {"vector_column": vector_column, "exclude_takedowns": exclude_takedowns}
         return self._plan_read({**fields, **options}, partitions, vectors)
 
     def plan_scan(
         self,
         *,
         partitions: int = 1,
+        order_by: str | None = None,
         where: str | None = None,
         columns: Sequence[str] | None = None,
         exclude_takedowns: bool = False,
@@ -82,7 +86,7 @@ class Snapshot(Reader):
         Reading the partitions in order gives the same rows as `scan`.
         """
         options = {"where": where, "columns": columns, "exclude_takedowns": exclude_takedowns}
-        return self._plan_read({"scan": True, **options}, partitions)
+        return self._plan_read({"scan": True, "order_by": order_by, **options}, partitions)
 
     def _plan_read(
         self, fields: Mapping[str, object], partitions: int, vectors: Vectors | None = None

@@ -15,4 +15,6 @@ pub mod testing;
 pub use config::{LocalDirectory, RoutingConfig, SearchConfig};
 pub use node::{SearchNode, SearchStatus};
 pub use placement::{SearchReplication, get_search_replication, run_controller, set_search_drain};
+pub use protocol::aggregation::Aggregation;
+pub use protocol::grouping::Grouping;
 pub use protocol::{Oversized, Priority};

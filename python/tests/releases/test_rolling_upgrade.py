@@ -167,6 +167,23 @@ def test_finalization_stops_the_previous_release(cluster):
     assert read_upgrade_status(cluster)["format_level"] == 2
 
 
+def test_queries_that_need_new_search_nodes_are_refused_until_finalization(cluster):
+    replace_node(cluster, 0, BINARY_PATH)
+    table = create_table(pinrank.connect(cluster.urls[0], token=cluster.token), "photos", PHOTOS)
+    for feature, send_request in [
+        ("group_by", lambda: table.search(QUERIES, group_by="agency_id")),
+        ("order_by", lambda: table.scan(order_by="caption")),
+        ("count_by", lambda: table.count_rows(group_by="agency_id")),
+        ("match", lambda: table.search(QUERIES, where="match(caption, 'photo')")),
+        ("match", lambda: table.count_rows("match(caption, 'photo')")),
+        ("match", lambda: table.delete(where="match(caption, 'photo')")),
+    ]:
+        with pytest.raises(pinrank.InvalidArgumentError, match=f"{feature} .*upgrade finalize"):
+            send_request()
+    result = table.search(QUERIES, min_score=-1e9).to_arrow()
+    assert_rows_equal(result, search_rows(PHOTOS, QUERIES, len(PHOTOS)))
+
+
 def test_export_of_the_previous_release_obeys_the_takedowns_of_a_dropped_table(cluster, tmp_path):
     client, path = cluster.connect_client(), tmp_path / "backup"
     table = client.create_table("photos", create_rows(range(4)), vector_column="embedding")

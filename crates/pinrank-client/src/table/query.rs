@@ -44,6 +44,17 @@ impl Reader {
         self.create_query(ReadRequest { scan: true, ..self.request.clone() })
     }
 
+    /// Finds all rows that score at least `min_score` for each of `vectors`.
+    pub fn search_all(&self, vectors: Vec<Vec<f32>>, min_score: f64) -> Query {
+        self.create_query(ReadRequest { vectors: Some(vectors), ..self.request.clone() })
+            .min_score(min_score)
+    }
+
+    /// Reads each value of `column` with its number of rows as `_count`, the greatest number first.
+    pub fn count_by(&self, column: impl Into<String>) -> Query {
+        self.create_query(ReadRequest { count_by: Some(column.into()), ..self.request.clone() })
+    }
+
     /// Returns a query for any request.
     pub fn create_query(&self, request: ReadRequest) -> Query {
         Query { client: self.client.clone(), request }
@@ -84,6 +95,19 @@ impl Query {
     /// Has a search use the vector column `name` instead of the table's default.
     pub fn vector_column(mut self, name: impl Into<String>) -> Self {
         self.request.vector_column = Some(name.into());
+        self
+    }
+
+    /// Skips each row of a search that follows `group_size` rows with its value of `column`, unless
+    /// that is null.
+    pub fn group_by(mut self, column: impl Into<String>, group_size: usize) -> Self {
+        (self.request.group_by, self.request.group_size) = (Some(column.into()), Some(group_size));
+        self
+    }
+
+    /// Sets the order of a scan, as in `"taken_at DESC, agency"`.
+    pub fn order_by(mut self, order: impl Into<String>) -> Self {
+        self.request.order_by = Some(order.into());
         self
     }
 

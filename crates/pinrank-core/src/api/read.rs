@@ -1,4 +1,4 @@
-//! The request that starts a search, a lookup by ID or a scan.
+//! The request that starts a search, a lookup by ID, a scan or a count.
 
 use std::ops::Range;
 
@@ -19,7 +19,7 @@ pub const MAX_RESULT_ROWS: usize = 10_000_000;
 /// The size of a row ID or a vector component in JSON, for estimates.
 const JSON_NUMBER_BYTES: usize = 21;
 
-/// A read of one snapshot. Exactly one of `vectors`, `vector_ids`, `ids` and `scan` is set.
+/// A read of one snapshot. Exactly one of `vectors`, `vector_ids`, `ids`, `scan` and `count_by` is set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadRequest {
@@ -34,16 +34,29 @@ pub struct ReadRequest {
     /// The vector column to search, instead of the table's default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector_column: Option<String>,
-    /// The number of rows to return for each query vector.
+    /// The number of rows to return for each query vector. Without it, all that reach `min_score`.
     pub k: Option<usize>,
     /// Omits the rows with a lower score, so that queries may have different row counts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_score: Option<f64>,
+    /// Skips each ranked row that follows `group_size` rows with its value of this column, unless that
+    /// is null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<String>,
+    /// The most rows for each query and value of `group_by`. The default is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_size: Option<usize>,
     /// Returns these rows in this order, omitting those that do not exist.
     #[serde(deserialize_with = "deserialize_read_ids")]
     pub ids: Option<RowIds>,
     /// Returns every matching row, in an order that is fixed for each version.
     pub scan: bool,
+    /// The order of a scan, as after SQL's `ORDER BY`. The ID breaks ties.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order_by: Option<String>,
+    /// Returns each value of this column with the number of its matching rows, the greatest number first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count_by: Option<String>,
     /// A SQL predicate, applied before ranking.
     #[serde(rename = "where")]
     pub filter: Option<String>,
@@ -125,9 +138,14 @@ impl ReadRequest {
 
     /// Returns an upper bound on the number of rows in the whole result.
     pub fn max_row_count(&self) -> usize {
-        let ranked_row_count =
-            self.query_count().zip(self.k).map(|(count, k)| count.saturating_mul(k));
+        let ranked_row_count = (self.query_count())
+            .map(|count| self.k.map_or(MAX_RESULT_ROWS, |k| count.saturating_mul(k)));
         ranked_row_count.or(self.ids.as_ref().map(RowIds::len)).unwrap_or(usize::MAX)
+    }
+
+    /// Returns whether only the table bounds the size of the result.
+    pub fn is_unbounded(&self) -> bool {
+        self.k.is_none() && self.ids.is_none()
     }
 
     /// Returns a request for `rows` of a result with `rows_per_query` rows for each query. It
@@ -148,6 +166,9 @@ impl ReadRequest {
             vector_ids: self.vector_ids.clone(),
             vector_column: self.vector_column.clone(),
             ids: self.ids.clone(),
+            group_by: self.group_by.clone(),
+            order_by: self.order_by.clone(),
+            count_by: self.count_by.clone(),
             filter: self.filter.clone(),
             columns: self.columns.clone(),
             tag: self.tag.clone(),
@@ -170,7 +191,7 @@ impl ReadRequest {
         let vector_count = if self.can_omit_queries() { 0 } else { usize::MAX };
         let vector_lengths = self.vectors.iter().flatten().take(vector_count).map(Vec::len);
 
-        let strings = self.columns.iter().flatten().chain(&self.filter);
+        let strings = self.columns.iter().flatten().chain(&self.filter).chain(&self.order_by);
         JSON_NUMBER_BYTES
             * (vector_lengths.sum::<usize>() + self.count_id_bytes() / size_of::<i64>())
             + strings.map(String::len).sum::<usize>()
@@ -183,8 +204,13 @@ impl ReadRequest {
 
     fn find_violation(&self) -> Option<String> {
         let count_true = |flags: &[bool]| flags.iter().filter(|&&flag| flag).count();
-        let kinds =
-            [self.vectors.is_some(), self.vector_ids.is_some(), self.ids.is_some(), self.scan];
+        let kinds = [
+            self.vectors.is_some(),
+            self.vector_ids.is_some(),
+            self.ids.is_some(),
+            self.scan,
+            self.count_by.is_some(),
+        ];
         let selectors = [self.version.is_some(), self.lease.is_some(), self.tag.is_some()];
         let id_count = self.ids.as_ref().map_or(0, RowIds::len);
         if self.table.is_empty() {
@@ -194,7 +220,12 @@ impl ReadRequest {
             return Some("page_token is for HTTP; use lease and offset".into());
         }
         if count_true(&kinds) != 1 {
-            return Some("exactly one of vectors, vector_ids, ids and scan is required".into());
+            return Some(
+                "exactly one of vectors, vector_ids, ids, scan and count_by is required".into(),
+            );
+        }
+        if let Some(message) = self.find_grouping_violation() {
+            return Some(message.into());
         }
         if self.vector_column.is_some() && self.query_count().is_none() {
             return Some("vector_column requires vectors or vector_ids".into());
@@ -247,12 +278,30 @@ impl ReadRequest {
             }
             (None, None) => None,
             (None, Some(_)) => Some("k requires vectors or vector_ids".into()),
-            (Some(_), None) => Some("k is required".into()),
+            (Some(_), None) if self.min_score.is_none() => {
+                Some("k is required, unless min_score is set".into())
+            }
             _ if self.count_included_queries() == Some(0) => {
                 Some("the request has 0 query vectors".into())
             }
-            (Some(query_count), Some(k)) => self.find_search_violation(query_count, k),
+            (Some(query_count), k) => self.find_search_violation(query_count, k.unwrap_or(1)),
         }
+    }
+
+    fn find_grouping_violation(&self) -> Option<&'static str> {
+        Some(if self.group_by.is_some() && self.query_count().is_none() {
+            "group_by requires vectors or vector_ids; count_by counts the rows of each value"
+        } else if self.group_size.is_some() && self.group_by.is_none() {
+            "group_size requires group_by"
+        } else if self.group_size == Some(0) {
+            "group_size is 0; it must be at least 1"
+        } else if self.order_by.is_some() && !self.scan {
+            "order_by requires scan"
+        } else if self.count_by.is_some() && (self.columns.is_some() || self.references) {
+            "count_by returns its column and _count, and takes neither columns nor references"
+        } else {
+            return None;
+        })
     }
 
     fn find_search_violation(&self, query_count: usize, k: usize) -> Option<String> {
@@ -321,6 +370,11 @@ mod tests {
             (r#""scan": true, "version": 1, "tag": "a""#, "at most one of"),
             (r#""scan": true, "filter": "a = 1""#, "unknown field `filter`"),
             (r#""scan": true, "min_score": 0.5"#, "min_score requires"),
+            (r#""scan": true, "group_by": "a""#, "group_by requires"),
+            (r#""vectors": [[1]], "k": 1, "group_size": 2"#, "group_size requires"),
+            (r#""vectors": [[1]], "k": 1, "group_by": "a", "group_size": 0"#, "group_size is 0"),
+            (r#""ids": [1], "order_by": "a""#, "order_by requires scan"),
+            (r#""count_by": "a", "columns": []"#, "neither columns"),
             (r#""ids": [1.5]"#, "row ID 1.5"),
         ] {
             let error = parse_request(fields).unwrap_err();

@@ -81,6 +81,8 @@ impl SearchNode {
             ),
             filter_parser: Default::default(),
             encoding_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
+            aggregation_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
+            depth_ratios: Default::default(),
             scheduler,
             config,
         };

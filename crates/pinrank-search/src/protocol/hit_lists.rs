@@ -9,6 +9,8 @@ use pinrank_core::{RowIdRef, RowIds, RowIdsBuilder};
 use pinrank_index::Hit;
 use serde::{Deserialize, Serialize};
 
+use super::grouping::{GroupCounts, GroupKey, Grouping};
+
 /// The score, the ID, and the target index above the position, as little-endian words.
 type EncodedHit = [[u8; 8]; 3];
 
@@ -19,6 +21,9 @@ pub struct HitLists {
     /// The index of each list's first hit, and the number of all hits.
     offsets: Vec<usize>,
     pub(crate) bytes: Bytes,
+    /// The [`GroupKey`] of each hit, if the ranking has groups.
+    #[serde(default, skip_serializing_if = "Bytes::is_empty")]
+    group_keys: Bytes,
     /// The ID of each hit, unless they are integers, which [`Hit::id`] has.
     #[serde(default, skip_serializing_if = "RowIds::is_empty")]
     ids: RowIds,
@@ -35,23 +40,32 @@ impl HitLists {
         Self { ids, ..self }
     }
 
+    pub fn with_group_keys(self, group_keys: &[GroupKey]) -> Self {
+        Self { group_keys: Bytes::copy_from_slice(group_keys.as_flattened()), ..self }
+    }
+
     /// Returns the best `quota` hits of each query in one or more `parts` of disjoint segments.
-    pub fn merge_lists(parts: &[Self], quota: usize) -> Self {
-        let mut ids = RowIdsBuilder::default();
+    pub fn merge_lists(parts: &[Self], quota: usize, grouping: Option<Grouping>) -> Self {
+        let (mut ids, mut group_keys) = (RowIdsBuilder::default(), Vec::new());
         let merge_list = |list_index| {
+            let mut group_counts = grouping.map(GroupCounts::new);
             (parts.iter())
                 .map(|part| part.get_range(list_index).map(move |hit_index| (part, hit_index)))
                 .kmerge_by(|left, right| {
                     compare_ranks(left.0.get_rank_key(left.1), right.0.get_rank_key(right.1))
                         .is_lt()
                 })
+                .filter(|&(part, hit_index)| part.admit_hit(hit_index, &mut group_counts))
                 .take(quota)
+                .inspect(|&(part, hit_index)| group_keys.extend(part.find_group_key(hit_index)))
                 .inspect(|&(part, hit_index)| ids.extend(part.ids.get(hit_index)))
                 .map(|(part, hit_index)| part.get_hit(hit_index))
                 .collect_vec()
         };
         let lists = (0..parts[0].offsets.len() - 1).map(merge_list).collect_vec();
-        Self::encode_with(&lists, |segment_index| segment_index).with_ids(ids.finish())
+        Self::encode_with(&lists, |segment_index| segment_index)
+            .with_ids(ids.finish())
+            .with_group_keys(&group_keys)
     }
 
     fn encode_with(lists: &[Vec<Hit>], get_segment_index: impl Fn(u32) -> u32) -> Self {
@@ -70,8 +84,21 @@ impl HitLists {
         Self {
             offsets,
             bytes: hits.into_flattened().into_flattened().into(),
+            group_keys: Bytes::new(),
             ids: RowIds::default(),
         }
+    }
+
+    fn find_group_key(&self, hit_index: usize) -> Option<&GroupKey> {
+        self.group_keys.as_chunks().0.get(hit_index)
+    }
+
+    /// Returns whether a hit is in the result, given the `counts` of the earlier ones if it has groups.
+    #[inline]
+    pub fn admit_hit(&self, hit_index: usize, counts: &mut Option<GroupCounts>) -> bool {
+        counts
+            .as_mut()
+            .is_none_or(|counts| counts.admit_row(&self.group_keys.as_chunks().0[hit_index]))
     }
 
     pub fn count_hits(&self) -> usize {

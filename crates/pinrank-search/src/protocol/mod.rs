@@ -3,7 +3,9 @@
 //! A *part* is one node's share of a request. A message carries the parts of concurrent requests,
 //! and the node answers each part as soon as it is done, together with all others that are.
 
+pub(crate) mod aggregation;
 pub(crate) mod capacity;
+pub(crate) mod grouping;
 pub(crate) mod hit_lists;
 pub(crate) mod row_gather;
 
@@ -25,6 +27,7 @@ use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::grouping::Grouping;
 pub use self::hit_lists::HitLists;
 use self::row_gather::{gather_rows, parse_header};
 
@@ -176,6 +179,9 @@ pub struct RankRows {
     pub filter: Option<Arc<str>>,
     pub queries: Arc<[RankQuery]>,
     pub quota: usize,
+    /// The skipped rows count as not matching, and the hits have their group keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grouping: Option<Grouping>,
     pub priority: Priority,
     /// The columns to return for the first `attached_count` hits of each query.
     pub columns: Arc<[usize]>,

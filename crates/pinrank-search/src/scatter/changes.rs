@@ -61,7 +61,7 @@ impl Changes {
 
 impl SearchCluster {
     /// Scores the changed rows of the pinned `target` for an interactive `request` on another snapshot.
-    /// Returns `None` if they are too many, or if the table or its columns differ.
+    /// Returns `None` if they are too many, if the table or its columns differ, or if it has groups.
     pub async fn score_changes(
         &self,
         request: &RankRequest,
@@ -73,7 +73,11 @@ impl SearchCluster {
         if source.id == target.id {
             return Ok(Some(changes));
         }
-        if source.id.table_id != target.id.table_id || source.schema != *schema {
+        // A ranking with groups lacks the skipped rows, which a change can bring into the result.
+        if request.grouping.is_some()
+            || source.id.table_id != target.id.table_id
+            || source.schema != *schema
+        {
             return Ok(None);
         }
         let predicate = request.filter.as_ref().map(|filter| Predicate::parse(filter, schema));

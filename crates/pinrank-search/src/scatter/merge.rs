@@ -11,6 +11,7 @@ use pinrank_index::Hit;
 use pinrank_table::RowAddress;
 
 use super::{RankRequest, Ranking};
+use crate::protocol::grouping::{GroupCounts, Grouping};
 use crate::protocol::{EncodedRows, HitLists, RankOutput};
 
 /// One node's reply in either round of a ranking.
@@ -72,6 +73,7 @@ impl Eq for ListRemainder<'_> {}
 pub(super) struct MergedHits {
     pub replies: Vec<NodeHits>,
     k: usize,
+    grouping: Option<Grouping>,
     /// The rows of each query.
     row_ranges: Vec<Range<usize>>,
     scores: Vec<f64>,
@@ -88,6 +90,7 @@ impl MergedHits {
         let mut merged = Self {
             replies: Vec::new(),
             k,
+            grouping: request.grouping,
             row_ranges: Vec::with_capacity(query_count),
             scores: Vec::with_capacity(capacity),
             ids: RowIds::default(),
@@ -108,6 +111,7 @@ impl MergedHits {
         };
         let mut lists: BinaryHeap<_> = (0..replies.len()).filter_map(open_list).collect();
         let (start, mut last_address) = (self.scores.len(), None);
+        let mut group_counts = self.grouping.map(GroupCounts::new);
         if let [list] = lists.as_slice() {
             self.copy_list(list, ids);
             lists.clear();
@@ -118,7 +122,9 @@ impl MergedHits {
             let Hit { score, target_index, position, .. } = list.head;
             // Hedges and the second round repeat hits. A repeat has the same score and ID, so it
             // is adjacent.
-            if last_address.replace((target_index, position)) != Some((target_index, position)) {
+            if last_address.replace((target_index, position)) != Some((target_index, position))
+                && list.lists.admit_hit(list.hit_indexes.start, &mut group_counts)
+            {
                 self.scores.push(score);
                 ids.push(list.get_head_id());
                 if let Some(origins) = &mut self.origins {

@@ -2,12 +2,14 @@
 
 mod admission;
 mod advance;
+mod aggregation;
 mod attempts;
 mod batcher;
 mod capacity;
 mod changes;
 mod coverage;
 mod deliveries;
+mod levels;
 mod merge;
 mod metrics;
 mod preload;
@@ -22,6 +24,7 @@ mod row_count;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod threshold;
 mod traffic_class;
 
 use std::sync::Arc;
@@ -35,21 +38,27 @@ use pinrank_rpc::RpcClient;
 use self::admission::Admission;
 pub use self::admission::{SearchDemand, SearchPermit, SuspendedSearch};
 pub use self::advance::ProvisionalRanking;
+pub use self::aggregation::AggregatedRows;
 pub use self::changes::Changes;
 use self::coverage::Scatterer;
 use self::quota::QuotaPolicy;
 pub use self::rank::is_interactive_size;
 pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
+pub use self::threshold::FIRST_THRESHOLD_K;
 use self::traffic_class::TrafficClass;
 pub use crate::Priority;
 use crate::SearchConfig;
 use crate::placement::ShardMapCache;
+use crate::protocol::aggregation::AggregateRows;
 use crate::protocol::capacity::Capacity;
 use crate::protocol::{FindIds, FindRows, RankRows, TakeRows};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
 const MAX_CAPACITY_COUNT: u64 = 10_000;
+
+/// The table, the logarithm of K, the priority, and whether the ranking has groups.
+type QuotaKey = (TableId, u32, Priority, bool);
 
 /// All search nodes as one service. It ranks, and implements [`pinrank_table::RowSource`] and
 /// [`pinrank_table::Preloader`]. Concurrent requests through its clones share messages.
@@ -67,6 +76,7 @@ struct ClusterState {
     ranks: Scatterer<RankRows>,
     takes: Scatterer<TakeRows>,
     finds: Scatterer<FindRows>,
+    aggregations: Scatterer<AggregateRows>,
     id_lookups: Scatterer<FindIds>,
     write_predicates: Scatterer<FindRows>,
     prefers_first_group: bool,
@@ -75,8 +85,7 @@ struct ClusterState {
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
     rankings: Arc<()>,
-    /// By table, the logarithm of K, and priority.
-    quota_policies: Cache<(TableId, u32, Priority), Arc<Mutex<QuotaPolicy>>>,
+    quota_policies: Cache<QuotaKey, Arc<Mutex<QuotaPolicy>>>,
     /// What each node last reported, which applies while it is silent.
     last_capacities: Cache<(NodeId, TableId), Capacity>,
 }
@@ -96,6 +105,7 @@ impl SearchCluster {
             ranks: Scatterer::start(routes.clone(), TrafficClass::Search, config),
             takes: Scatterer::start(routes.clone(), TrafficClass::Lookup, config),
             finds: Scatterer::start(routes.clone(), TrafficClass::Lookup, config),
+            aggregations: Scatterer::start(routes.clone(), TrafficClass::Lookup, config),
             id_lookups: Scatterer::start(routes.clone(), TrafficClass::IdLookup, config),
             write_predicates: Scatterer::start(
                 routes.clone(),

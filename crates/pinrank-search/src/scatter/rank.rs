@@ -19,9 +19,9 @@ use super::quota::QuotaPolicy;
 use super::rows::list_segment_indexes;
 use super::traffic_class::TrafficClass;
 use super::{SearchCluster, metrics};
-use crate::Priority;
 use crate::placement::{Shard, ShardMap};
 use crate::protocol::{EncodedRows, RankQuery, RankRows, SegmentSelection};
+use crate::{Grouping, Priority};
 
 /// Larger requests have batch priority, whatever they ask for.
 const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
@@ -51,6 +51,8 @@ pub struct RankRequest {
     pub k: usize,
     /// Rows with a lower score do not match.
     pub min_score: Option<f64>,
+    /// Limits the rows of each group. The skipped rows do not match.
+    pub grouping: Option<Grouping>,
     /// A SQL predicate that is applied before ranking.
     pub filter: Option<String>,
     /// Requests of more than 16 vectors or 16,384 rows always have batch priority.
@@ -90,7 +92,7 @@ enum Scope<'a> {
 }
 
 impl Ranking {
-    fn concat(rankings: &[Self]) -> Self {
+    pub(super) fn concat(rankings: &[Self]) -> Self {
         fn concat_field<T: Clone>(rankings: &[Ranking], get_field: fn(&Ranking) -> &[T]) -> Vec<T> {
             Vec::from_iter(rankings.iter().map(get_field)).concat()
         }
@@ -120,6 +122,10 @@ impl SearchCluster {
     pub async fn rank(&self, mut request: RankRequest) -> Result<Ranking> {
         let _ranking = self.state.rankings.clone();
         validate_request(&request).await?;
+        self.check_filter_level(request.filter.as_deref()).await?;
+        if request.grouping.is_some() {
+            self.require_new_nodes("group_by").await?;
+        }
         let (query_count, k) = (request.vectors.len(), request.k);
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
@@ -153,7 +159,8 @@ impl SearchCluster {
         // A batch's first row waits for a single query, which avoids a second round like a search.
         let quota_priority =
             if query_count == 1 { Priority::Interactive } else { request.priority };
-        let policy_key = (snapshot.id.table_id, k.ilog2(), quota_priority);
+        let policy_key =
+            (snapshot.id.table_id, k.ilog2(), quota_priority, request.grouping.is_some());
         let create_policy = || Arc::new(QuotaPolicy::new(k, quota_priority).into());
         let shared_policy = self.state.quota_policies.get_with(policy_key, create_policy);
         let policy = *shared_policy.lock();
@@ -342,6 +349,7 @@ impl SearchCluster {
                 filter: filter.clone(),
                 queries: queries.clone(),
                 quota,
+                grouping: request.grouping,
                 priority: request.priority,
                 columns: request.columns.clone(),
                 attached_count,

@@ -233,6 +233,9 @@ impl SearchCluster {
         selector: &RowCondition,
         traffic_class: TrafficClass,
     ) -> Result<Vec<RoaringBitmap>> {
+        if let RowCondition::Predicate(filter) = selector {
+            self.check_filter_level(Some(filter)).await?;
+        }
         let mut output_indexes = HashMap::new();
         for (output_index, segment) in segments.iter().enumerate() {
             if !matches!(selector, RowCondition::Ids(ids) if segment.find_id_range(ids).is_empty())

@@ -161,6 +161,7 @@ impl TestTable {
             vectors: self.generate_vectors(query_count),
             k,
             min_score: None,
+            grouping: None,
             filter: (percent < 100).then(|| format!("bucket < {percent}")),
             priority: Priority::Interactive,
             columns: [3, 0].into(),
@@ -198,7 +199,8 @@ impl TestTable {
         futures::future::join_all(requests.map(|request| self.verify_request(request))).await;
     }
 
-    fn rank_by_brute_force(
+    /// Returns the score, ID and address of each row that `request` selects for `query`, without groups.
+    pub fn rank_by_brute_force(
         &self,
         request: &RankRequest,
         query: &[f32],

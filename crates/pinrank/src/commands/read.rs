@@ -14,6 +14,8 @@ use super::ids::IdOptions;
 use super::input::read_query_vectors;
 use super::output::{print_result, print_rows};
 
+const DEFAULT_K: usize = 10;
+
 #[derive(Args)]
 #[command(group = ArgGroup::new("query").required(true))]
 pub struct SearchCommand {
@@ -35,12 +37,18 @@ pub struct SearchCommand {
     /// The vector column to search [default: the table's default]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
-    /// The number of rows for each query vector
-    #[arg(short, long, default_value_t = 10)]
-    k: usize,
+    /// The number of rows for each query vector [default: 10, or all that reach --min-score]
+    #[arg(short, long)]
+    k: Option<usize>,
     /// Omit the rows with a lower score
     #[arg(long, value_name = "SCORE", allow_hyphen_values = true)]
     min_score: Option<f64>,
+    /// Print only the best rows for each value of this column; rows with null are all kept
+    #[arg(long, value_name = "COLUMN")]
+    group_by: Option<String>,
+    /// The most rows for each value [default: 1]
+    #[arg(long, value_name = "N", requires = "group_by")]
+    group_size: Option<usize>,
     #[command(flatten)]
     read: ReadOptions,
 }
@@ -65,8 +73,14 @@ pub struct GetCommand {
 #[derive(Args)]
 pub struct ScanCommand {
     /// Print only the number of matching rows
-    #[arg(long, conflicts_with_all = ["columns", "offset", "limit"])]
+    #[arg(long, conflicts_with_all = ["columns", "offset", "limit", "order_by"])]
     count: bool,
+    /// Print each value of this column with its number of matching rows, the greatest first
+    #[arg(long, value_name = "COLUMN", conflicts_with_all = ["count", "columns", "order_by"])]
+    count_by: Option<String>,
+    /// Sort the rows, as in 'taken_at DESC, agency'
+    #[arg(long, value_name = "ORDER")]
+    order_by: Option<String>,
     #[command(flatten)]
     read: ReadOptions,
 }
@@ -125,8 +139,10 @@ impl SearchCommand {
             vectors,
             vector_ids,
             vector_column: self.vector_column,
-            k: Some(self.k),
+            k: self.k.or(self.min_score.is_none().then_some(DEFAULT_K)),
             min_score: self.min_score,
+            group_by: self.group_by,
+            group_size: self.group_size,
             ..self.read.into()
         };
         run_read(&client, request, options).await
@@ -144,7 +160,12 @@ impl GetCommand {
 
 impl ScanCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let request = ReadRequest { scan: true, ..self.read.into() };
+        let request = ReadRequest {
+            scan: self.count_by.is_none(),
+            count_by: self.count_by,
+            order_by: self.order_by,
+            ..self.read.into()
+        };
         if !self.count {
             return run_read(&options.connect().await?, request, options).await;
         }

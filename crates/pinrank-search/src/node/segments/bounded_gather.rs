@@ -14,6 +14,7 @@ use crate::protocol::{Bounded, Oversized};
 
 /// The most that is read before the limit is checked again, unless one row is larger.
 const STEP_BYTES: usize = 2 << 20;
+const MAX_CHUNK_ROW_COUNT: usize = 4096;
 /// If no row of a segment can exceed this, its rows are not measured one by one, which would miss the
 /// CPU's caches once for each value.
 const MAX_UNMEASURED_ROW_BYTES: usize = 16 << 10;
@@ -57,6 +58,31 @@ impl PartSegments {
             start = end;
         }
         Ok(Ok(concat_batches(batches[0].schema_ref(), &batches)?))
+    }
+
+    /// Calls `visit` with consecutive chunks of `rows` and their `columns`, each of a bounded size.
+    pub fn visit_chunks(
+        &self,
+        mut rows: impl Iterator<Item = (usize, usize)>,
+        columns: &[usize],
+        mut visit: impl FnMut(&[(usize, usize)], &RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let (mut pending, mut length) = (Vec::new(), MAX_CHUNK_ROW_COUNT);
+        loop {
+            pending.extend(rows.by_ref().take(length.saturating_sub(pending.len())));
+            let chunk = &pending[..length.min(pending.len())];
+            if chunk.is_empty() {
+                return Ok(());
+            }
+            let max_row_bytes = (chunk.len() > 1).then(|| STEP_BYTES / chunk.len());
+            let Ok(values) = self.gather_bounded_rows(chunk, columns, max_row_bytes)? else {
+                length = chunk.len() / 2;
+                continue;
+            };
+            visit(chunk, &values)?;
+            pending.drain(..values.num_rows());
+            length = MAX_CHUNK_ROW_COUNT.min(length + length.div_ceil(8));
+        }
     }
 
     /// Returns a bound on the memory that gathering any of `rows` takes, if their segments are in memory

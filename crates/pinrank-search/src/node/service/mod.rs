@@ -1,7 +1,9 @@
 //! The handlers of the requests that coordinators send to a search node.
 
+pub(crate) mod aggregation;
 pub(crate) mod code_filters;
 pub(crate) mod code_updater;
+pub(crate) mod grouped_ranking;
 pub(crate) mod missing_vectors;
 pub(crate) mod ownership;
 pub(crate) mod part;
@@ -28,6 +30,7 @@ use pinrank_table::Tables;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
 
+use self::grouped_ranking::DepthRatios;
 use self::part::Access;
 use self::part_cache::PartCache;
 use self::part_route::{PartServer, add_part_route};
@@ -44,11 +47,12 @@ use crate::Priority;
 use crate::SearchConfig;
 use crate::metrics;
 use crate::node::segments::part_segments::PartSegments;
+use crate::node::segments::shared_targets::SelectedTargets;
 use crate::placement::ShardMapCache;
 use crate::protocol::hit_lists::HitLists;
 use crate::protocol::{
-    Bounded, EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows,
-    TakeRows,
+    Bounded, EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankQuery,
+    RankRows, TakeRows,
 };
 
 /// Takes of at most this many rows run without a thread switch.
@@ -70,6 +74,9 @@ pub(crate) struct SearchService {
     pub filter_parser: FilterParser,
     /// Leaves half of the cores to other requests while many segments need filter codes.
     pub encoding_permits: Arc<Semaphore>,
+    /// The same for counts and orders.
+    pub aggregation_permits: Arc<Semaphore>,
+    pub depth_ratios: DepthRatios,
     pub scheduler: Scheduler,
 }
 
@@ -114,6 +121,7 @@ impl SearchService {
         add_part_route(router, self, Self::take_rows);
         add_part_route(router, self, Self::find_rows);
         add_part_route(router, self, Self::find_ids);
+        add_part_route(router, self, Self::aggregate_rows);
         self.add_preload_routes(router);
     }
 
@@ -140,8 +148,10 @@ impl SearchService {
         let parts = output.into_iter().map(|output| output.hit_lists).collect_vec();
         let is_expensive =
             parts.iter().map(HitLists::count_hits).sum::<usize>() > MAX_INLINE_HIT_COUNT;
-        let quota = part.operation.quota;
-        let merge = run_computation(is_expensive, move || Ok(HitLists::merge_lists(&parts, quota)));
+        let RankRows { quota, grouping, .. } = part.operation;
+        let merge = run_computation(is_expensive, move || {
+            Ok(HitLists::merge_lists(&parts, quota, grouping))
+        });
         Ok(PartOutput { digest, output: RankOutput { hit_lists: merge.await?, rows: None } })
     }
 
@@ -151,19 +161,16 @@ impl SearchService {
         operation: &RankRows,
     ) -> Result<RankOutput> {
         let selected = measure_phase("masks", self.select_targets(&loaded, operation)).await?;
-        let queries = operation.queries.iter().map(|query| ScanQuery {
-            vector: query.decode_vector(),
-            k: operation.quota,
-            min_score: query.min_score,
-            targets: selected.targets.clone(),
-        });
-        let scan = self.scheduler.push_queries(queries.collect(), operation.priority)?;
-        let mut hit_lists =
-            (measure_phase("scan", scan).await).map_err(|_| Error::internal("a scan panicked"))?;
-        if selected.targets.iter().any(|target| target.index.has_failed_read()) {
-            return Err(Error::unavailable("a scan could not read the vectors of a segment"));
-        }
-        selected.convert_hits(&mut hit_lists);
+        let (hit_lists, group_keys) = match operation.grouping {
+            // Its future would enlarge that of every search.
+            Some(grouping) => {
+                Box::pin(self.rank_groups(&loaded, &selected, operation, grouping)).await?
+            }
+            None => {
+                let RankRows { ref queries, quota, priority, .. } = *operation;
+                (self.scan_targets(&selected, queries, quota, priority).await?, Vec::new())
+            }
+        };
         let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
         let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT
             || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;
@@ -173,12 +180,34 @@ impl SearchService {
                 IdType::Integer => RowIds::default(),
                 _ => hit_lists.iter().flatten().map(|hit| loaded.get_id(hit)).collect(),
             };
-            Ok(RankOutput {
-                hit_lists: HitLists::encode(&hit_lists, &loaded.indexes).with_ids(ids),
-                rows,
-            })
+            let hit_lists = HitLists::encode(&hit_lists, &loaded.indexes);
+            Ok(RankOutput { hit_lists: hit_lists.with_ids(ids).with_group_keys(&group_keys), rows })
         };
         run_record_reads(is_expensive, encode_hits).await
+    }
+
+    /// Returns the best `k` rows for each query. A hit's target index is its segment's offset in the part.
+    async fn scan_targets(
+        &self,
+        selected: &SelectedTargets,
+        queries: &[RankQuery],
+        k: usize,
+        priority: Priority,
+    ) -> Result<Vec<Vec<Hit>>> {
+        let queries = queries.iter().map(|query| ScanQuery {
+            vector: query.decode_vector(),
+            k,
+            min_score: query.min_score,
+            targets: selected.targets.clone(),
+        });
+        let scan = self.scheduler.push_queries(queries.collect(), priority)?;
+        let mut hit_lists =
+            (measure_phase("scan", scan).await).map_err(|_| Error::internal("a scan panicked"))?;
+        if selected.targets.iter().any(|target| target.index.has_failed_read()) {
+            return Err(Error::unavailable("a scan could not read the vectors of a segment"));
+        }
+        selected.convert_hits(&mut hit_lists);
+        Ok(hit_lists)
     }
 
     async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<Bounded<EncodedRows>> {

@@ -82,7 +82,7 @@ async fn verify_bursts_and_ties(priority: Priority) {
     // Interactive searches start without a quota, and learn one as small as a batch's first.
     for k_exponent in 0..10 {
         let policy = Arc::new(QuotaPolicy::new(1 << k_exponent, Priority::Batch).into());
-        let policy_key = (table.snapshot.id.table_id, k_exponent, priority);
+        let policy_key = (table.snapshot.id.table_id, k_exponent, priority, false);
         cluster.search.state.quota_policies.insert(policy_key, policy);
     }
     for (k, percent) in [(20, 100), (50, 100), (100, 50), (200, 100), (500, 100), (700, 90)] {

@@ -44,7 +44,7 @@ fn add_refusing_route<O: Operation>(router: &mut Router, refuse_part: fn(&Part<O
 }
 
 /// Forwards parts of `O` to `address`, and delays some for about as long as a hedge takes.
-fn add_delaying_route<O: Operation>(router: &mut Router, address: &str, seed: u64) {
+pub(super) fn add_delaying_route<O: Operation>(router: &mut Router, address: &str, seed: u64) {
     let (client, address) = (create_client(), address.to_owned());
     let rng = Mutex::new(StdRng::seed_from_u64(seed));
     add_mock_route(router, move |part: Part<O>| {

@@ -58,6 +58,7 @@ async fn search_messages_match_their_fixtures() {
         filter: Some("year > 1990".into()),
         queries: [RankQuery::new(&[0.5], Some(0.25))].into(),
         quota: 9,
+        grouping: None,
         priority: Priority::Interactive,
         columns: [0].into(),
         attached_count: 1,

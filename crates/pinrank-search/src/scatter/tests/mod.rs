@@ -5,6 +5,7 @@ mod capacity;
 mod exactness;
 mod faults;
 mod fixtures;
+mod grouping;
 mod loading;
 mod memory;
 mod recovery;

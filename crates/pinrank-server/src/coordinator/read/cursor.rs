@@ -4,20 +4,22 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use pinrank_core::api::ReadRequest;
+use pinrank_core::api::{MAX_K, ReadRequest};
 use pinrank_core::{BlobHandle, Error, Predicate, Result, RowIds, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
 use pinrank_table::{RowAddress, Snapshot};
 
+use super::aggregated::{AggregatedRows, COUNT_COLUMN_NAME, resolve_aggregation};
 use super::barred_rows::BarredRows;
+use super::rank_request::create_rank_request;
 use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use pinrank_search::Oversized;
 use pinrank_search::scatter::{Ranking, SearchCluster};
+use pinrank_search::{Aggregation, Grouping, Oversized};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
@@ -52,7 +54,7 @@ pub(super) struct Cursor {
     snapshot: Arc<Snapshot>,
     header: ReadHeader,
     schema: SchemaRef,
-    /// The selected columns of the table. The first is the ID column.
+    /// The selected columns of the table. The first is the ID column, except in a count.
     columns: Vec<usize>,
     order: RowOrder,
     /// Whether a reference column gives the records instead of the objects.
@@ -67,19 +69,21 @@ pub(super) struct Cursor {
 enum RowOrder {
     Ranked(Box<RankedRows>),
     Selected(SelectedRows),
+    Aggregated(AggregatedRows),
 }
 
 /// The rows of a block whose columns have not been read.
 pub(super) enum BlockRows {
     Ranked(SliceRows),
-    Selected(Vec<RowAddress>),
+    /// In a count, each row stands for the number of rows beside it.
+    Selected(Vec<RowAddress>, Option<Int64Array>),
 }
 
 impl BlockRows {
     pub fn count_rows(&self) -> usize {
         match self {
             Self::Ranked(rows) => rows.range.len(),
-            Self::Selected(addresses) => addresses.len(),
+            Self::Selected(addresses, _) => addresses.len(),
         }
     }
 }
@@ -91,7 +95,8 @@ impl Cursor {
             Some(_) => request.max_row_count(),
             None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
         };
-        let order_bytes = if request.scan { 0 } else { resident_row_count * RANKED_ROW_BYTES };
+        let order_bytes =
+            if request.is_unbounded() { 0 } else { resident_row_count * RANKED_ROW_BYTES };
         order_bytes
             + MAX_CONCURRENT_BLOCK_COUNT * get_reserved_block_bytes(request)
             + REQUEST_COPY_COUNT * count_request_bytes(request)
@@ -103,6 +108,8 @@ impl Cursor {
     pub fn validate_request(schema: &TableSchema, request: &ReadRequest) -> Result<()> {
         Self::validate_vectors(schema, request)?;
         request.filter.as_ref().map(|filter| Predicate::parse(filter, schema)).transpose()?;
+        Grouping::from_request(schema, request)?;
+        resolve_aggregation(schema, request)?;
         schema.select_columns(request.columns.as_deref()).map(drop)
     }
 
@@ -151,17 +158,37 @@ impl Cursor {
     pub async fn open_validated(
         search: SearchCluster,
         snapshot: Arc<Snapshot>,
-        request: ReadRequest,
+        mut request: ReadRequest,
         reservation: Reservation,
-        first_ranking: Option<Ranking>,
+        mut first_ranking: Option<Ranking>,
     ) -> Result<(Self, RecordBatch)> {
-        let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
+        let aggregation = resolve_aggregation(&snapshot.schema, &request)?;
+        let columns = match aggregation {
+            Some(Aggregation::Count { column }) => vec![column],
+            _ => snapshot.schema.select_columns(request.columns.as_deref())?,
+        };
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
         let (mut cursor_bytes, mut reserved_block_bytes) =
             (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
         let (requested_range, returns_records) = (request.row_range(), request.references);
         let takedown_version = request.takedown_version;
-        let (row_counts, order) = if request.query_count().is_some() {
+        let (row_counts, order) = if let Some(aggregation) = aggregation {
+            let reserve_memory = |byte_count| reservation.grow_to(cursor_bytes + byte_count);
+            let filter = request.filter.as_deref();
+            let rows =
+                AggregatedRows::open(&search, &snapshot, filter, aggregation, reserve_memory);
+            let rows = Box::pin(rows).await?;
+            (vec![rows.row_count], RowOrder::Aggregated(rows))
+        } else if request.query_count().is_some() {
+            if request.k.is_none() {
+                let rank_request = create_rank_request(snapshot.clone(), &request, usize::MAX)?;
+                let reserve_rows =
+                    |count| reservation.grow_to(cursor_bytes + count * RANKED_ROW_BYTES);
+                let ranking = Box::pin(search.rank_all_rows(rank_request, reserve_rows));
+                let ranking = observe_phase("rank", ranking).await?;
+                cursor_bytes += ranking.scores.len() * RANKED_ROW_BYTES;
+                (request.k, first_ranking) = (Some(MAX_K), Some(ranking));
+            }
             let (search, snapshot) = (search.clone(), snapshot.clone());
             let rows =
                 RankedRows::open(search, snapshot, request, &columns[1..], first_ranking).await?;
@@ -256,7 +283,11 @@ impl Cursor {
                 BlockRows::Ranked(rows.select_rows(offset as usize, max_row_count)?)
             }
             RowOrder::Selected(rows) => {
-                BlockRows::Selected(rows.get_addresses(offset, max_row_count))
+                BlockRows::Selected(rows.get_addresses(offset, max_row_count), None)
+            }
+            RowOrder::Aggregated(rows) => {
+                let (addresses, counts) = rows.select_rows(offset as usize, max_row_count);
+                BlockRows::Selected(addresses, counts)
             }
         })
     }
@@ -266,7 +297,14 @@ impl Cursor {
         let selected_row_count = rows.count_rows();
         let (mut arrays, reservation) = match rows {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
-            BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
+            BlockRows::Selected(addresses, counts) => {
+                let (mut arrays, reservation) =
+                    self.take_columns(&addresses, &self.columns).await?;
+                let row_count = arrays[0].len();
+                arrays
+                    .extend(counts.map(|counts| Arc::new(counts.slice(0, row_count)) as ArrayRef));
+                (arrays, reservation)
+            }
         };
         for &index in self.blob_columns().iter().filter(|_| self.returns_records) {
             let handles = arrays[index].as_fixed_size_binary();
@@ -356,7 +394,7 @@ pub(super) fn count_request_bytes(request: &ReadRequest) -> usize {
 /// count. A result that may fit one block must be admitted as a small read.
 fn get_reserved_block_bytes(request: &ReadRequest) -> usize {
     let max_row_count = request.limit.unwrap_or(u64::MAX).min(request.max_row_count() as u64);
-    if request.scan {
+    if request.is_unbounded() {
         MIN_SCAN_BYTES / MAX_CONCURRENT_BLOCK_COUNT
     } else if max_row_count > FIRST_ID_BLOCK_ROW_COUNT as u64 {
         MAX_BLOCK_BYTES
@@ -386,7 +424,7 @@ fn create_schema(
         ]
         .map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)))
         .into(),
-        RowOrder::Selected(_) => Vec::new(),
+        RowOrder::Selected(_) | RowOrder::Aggregated(_) => Vec::new(),
     };
     let table_fields = snapshot.schema.stored_schema().fields();
     fields.extend(columns.iter().map(|&column| {
@@ -395,6 +433,9 @@ fn create_schema(
             false => table_fields[column].clone(),
         }
     }));
+    if matches!(order, RowOrder::Aggregated(rows) if rows.has_counts()) {
+        fields.push(Arc::new(Field::new(COUNT_COLUMN_NAME, DataType::Int64, false)));
+    }
     let mut metadata = HashMap::from([
         ("pinrank.table_id".to_owned(), snapshot.id.table_id.to_string()),
         ("pinrank.version".to_owned(), snapshot.id.version.to_string()),

@@ -1,5 +1,6 @@
 //! The life of a read: pin a snapshot, fix the order of its rows, and hand out plan blocks.
 
+mod aggregated;
 mod barred_rows;
 mod cursor;
 mod cursors;
@@ -8,6 +9,7 @@ mod health_probe;
 mod lease;
 mod opening;
 mod plan;
+mod rank_request;
 mod ranked;
 mod read_ahead;
 mod selected;

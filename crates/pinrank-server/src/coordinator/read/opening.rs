@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use super::barred_rows::BarredRows;
 use super::cursor::{Cursor, count_request_bytes};
+use super::rank_request::get_first_k;
 use super::shared_pin::PinGroups;
 use super::speculation::Speculation;
 use crate::coordinator::Coordinator;
@@ -59,6 +60,7 @@ impl Coordinator {
         let mut permit = self.admit_search(caller, &request, row_count).await?;
         reservation.grow_to(Cursor::estimate_bytes(&request))?;
         let may_speculate = permit.is_some()
+            && request.k.is_some()
             && !request.exclude_takedowns
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let head = may_speculate.then(find_head).flatten();
@@ -126,7 +128,8 @@ impl Coordinator {
         request: &ReadRequest,
         row_count: u64,
     ) -> Result<Option<SearchPermit>> {
-        let Some((query_count, k)) = request.query_count().zip(request.k) else { return Ok(None) };
+        let Some(query_count) = request.query_count() else { return Ok(None) };
+        let k = get_first_k(request);
         let demand = SearchDemand { token_id: caller.token_id, query_count, k, row_count };
         self.search.admit_search(demand).await
     }

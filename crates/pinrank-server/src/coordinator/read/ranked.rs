@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::coordinator::metrics::observe_phase;
+use pinrank_search::Grouping;
 use pinrank_search::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interactive_size};
 
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
@@ -43,7 +44,8 @@ pub(super) const MAX_RESIDENT_ROW_COUNT: usize = RESIDENT_SLICE_COUNT * MAX_SLIC
 
 pub(super) struct RankedRows {
     slices: Mutex<Slices>,
-    /// `min(k, matching rows)`, which is equal for all queries because they share one filter.
+    /// `min(k, matching rows)`, which is equal for all queries because they share one filter. Which
+    /// rows a group skips depends on the query, but not how many.
     /// With a `min_score` it is `None`, and one slice has all queries, whose counts the header needs.
     rows_per_query: Option<usize>,
     row_counts: Vec<u64>,
@@ -61,6 +63,7 @@ struct Slices {
     vectors: Vec<Vec<f32>>,
     k: usize,
     min_score: Option<f64>,
+    grouping: Option<Grouping>,
     filter: Option<String>,
     columns: Arc<[usize]>,
     /// That of the whole request, so that batches that start together delay no interactive search.
@@ -136,6 +139,7 @@ impl RankedRows {
             has_blobs || columns.iter().any(|&column| snapshot.schema.is_vector_column(column));
         let vector_column = snapshot.schema.find_vector_column(request.vector_column.as_deref())?;
         let (range, min_score) = (request.row_range(), request.min_score);
+        let grouping = Grouping::from_request(&snapshot.schema, &request)?;
         let total_query_count = request.query_count().unwrap_or_default();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
         let ReadRequest { vectors: Some(vectors), k: Some(k), filter, omitted_queries, .. } =
@@ -168,8 +172,10 @@ impl RankedRows {
             Priority::Interactive => FIRST_GROWING_SLICE_LENGTH,
             Priority::Batch => FIRST_BATCH_SLICE_LENGTH,
         };
-        let known_row_count = match (range.is_empty(), min_score, &first_ranking) {
-            (true, None, None) => search.find_row_count(&snapshot, filter.as_deref(), k).await?,
+        let known_row_count = match (range.is_empty(), min_score, grouping, &first_ranking) {
+            (true, None, None, None) => {
+                search.find_row_count(&snapshot, filter.as_deref(), k).await?
+            }
             _ => None,
         };
         let mut slices = Slices {
@@ -180,6 +186,7 @@ impl RankedRows {
             vectors,
             k,
             min_score,
+            grouping,
             filter,
             columns: columns.into(),
             priority,
@@ -299,6 +306,7 @@ impl Slices {
             vectors: self.vectors[queries.start - self.queries.start..][..queries.len()].to_vec(),
             k: self.k,
             min_score: self.min_score,
+            grouping: self.grouping,
             filter: self.filter.clone(),
             columns: self.columns.clone(),
             priority: self.priority,

@@ -235,6 +235,7 @@ pub async fn simulate_cluster(
         vectors: vec![vec![1.0]],
         k: 50,
         min_score: None,
+        grouping: None,
         filter: None,
         priority: Priority::Interactive,
         columns: Arc::default(),

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, MaybeDone, Shared, maybe_done};
 use futures::{FutureExt, TryFutureExt};
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result, SnapshotId};
-use pinrank_search::scatter::{Priority, ProvisionalRanking, RankRequest, Ranking, SearchCluster};
+use pinrank_core::{Result, SnapshotId};
+use pinrank_search::scatter::{ProvisionalRanking, RankRequest, Ranking, SearchCluster};
 use pinrank_table::{RowAddress, Snapshot};
 
 use super::cursor::Cursor;
+use super::rank_request::{create_rank_request, get_first_k};
 use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::{SPECULATIONS, observe_phase};
 
@@ -111,26 +112,13 @@ async fn prepare_search(
     request.convert_ids(snapshot.schema.id_type())?;
     // The ranking refuses an invalid filter.
     Cursor::validate_vectors(&snapshot.schema, &request)?;
-    let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
     let query_rows =
         Cursor::resolve_vector_ids(&search, &snapshot, &mut request, &reservation).await?;
-    let ReadRequest { vectors: Some(ref vectors), k: Some(k), min_score, .. } = request else {
-        return Err(Error::internal("a search has no vectors or no k"));
-    };
     // With `min_score`, the header needs the row counts of all queries.
-    let query_count = match min_score {
-        Some(_) => vectors.len(),
-        None => (request.row_range().end as usize).div_ceil(k).clamp(1, vectors.len()),
+    let query_count = match request.min_score {
+        Some(_) => usize::MAX,
+        None => (request.row_range().end as usize).div_ceil(get_first_k(&request)).max(1),
     };
-    let rank_request = RankRequest {
-        vector_column: snapshot.schema.find_vector_column(request.vector_column.as_deref())?,
-        snapshot,
-        vectors: vectors[..query_count].to_vec(),
-        k,
-        min_score,
-        filter: request.filter.clone(),
-        priority: Priority::Interactive,
-        columns: columns[1..].into(),
-    };
+    let rank_request = create_rank_request(snapshot, &request, query_count)?;
     Ok(PreparedSearch { request, rank_request, query_rows, _vector_reservation: reservation })
 }

@@ -1,0 +1,32 @@
+# At most N results for each group
+
+**Problem.** An editor wants the best 50 photos, but at most 2 of each shoot. The client's workaround repeated the search with a larger
+`k`: 24 ms at 20,000 rows and 55 ms at 2M, against 2.5 and 7 ms for a search. One burst of similar frames makes that `k` unbounded.
+The goal was 1.5 plain searches.
+
+## Why nodes may skip rows
+
+A row that follows `group_size` rows of its group in one node's rows does so in the table too, so the node may drop it. A row of the result has no
+more admitted rows before it on its node than in the table, so each node's best `k` admitted rows contain the result. The coordinator walks the merged
+lists with the same rule. The K-th admitted score of any subset bounds that of the table from below, so [quotas and the second round](search-quota.md) work unchanged.
+
+## Options
+
+The alternatives were rejected by reasoning, and have no measurements.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat with a larger `k` at the coordinator | Each attempt is a round trip to all nodes, and a burst of 40,000 frames crosses the network |
+| A heap for each group inside the scan | Every survivor would need its group's value in the kernel's threads, and the scan's seeds assume that any K rows bound the result. It would touch the plain search's hot loop |
+| **Scan deeper on the node, walk the hits, and scan again without the full groups** | The scan is unchanged. A burst costs one more scan, whatever its size |
+
+The depth of the first scan follows what recent queries on that column needed, up to 32 times the quota. A second scan is 4 times as deep. If the
+last one found fewer than half of the missing rows, the next also masks out the full groups, by an ordinary filter on their values.
+
+A group travels as 32 bytes: its sort key, or the BLAKE3 hash of a longer one. Null forms no group, because photos without a shoot are unrelated.
+
+## What went wrong
+
+- A ranking with groups cannot be [advanced](advanced-rankings.md) to a newer version: a delete can admit a row that was skipped and never returned. It is ranked again.
+- A plan takes its row counts from a count of the filter's matches, without a ranking. That shortcut was written at the same time, merged without a
+  conflict, and would have promised `k` rows where the groups admit fewer. A search with groups does not use it.
