@@ -110,6 +110,11 @@ A constant delay is therefore too short for a large table, or needlessly long fo
 
 These are the model's figures with 10 coordinators. The benchmark divides by the best 4 s just above the capacity, which noise raises, so the choice leaves a margin.
 
+**Wrong guess:** that the run above had one token. Each machine of the benchmark has its own, so all four were held to the delay that protects other tokens, although there was no other.
+With four tokens the model reproduces the run: it uses 83 to 85% of the capacity. A token now counts as needing protection only until it is refused, which gives 94%.
+
+The same run made 338 searches wait up to 55 ms in its first 0.7 s. No capacity was known yet, so every token seemed to exceed it. Tokens are now not limited for each other's sake in the first second after an idle period.
+
 ## The client
 
 The throttle is removed. It cut the messages of refused searches, but was a second controller, and shared its refusals among all threads of a client.

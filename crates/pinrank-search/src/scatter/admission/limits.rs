@@ -6,6 +6,7 @@
 //! there are. The second term makes tokens with equal delays converge to equal shares. The token that
 //! causes an overload gets the shortest delay, so the others never reach their limits.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use pinrank_core::TokenId;
@@ -25,7 +26,7 @@ const SHARED_DELAY_FACTOR: f64 = 0.3;
 /// idle. That raises it to at most [`MAX_BASE_FACTOR`] times the target.
 const BASE_LATENCY_FACTOR: f64 = 1.5;
 const MAX_BASE_FACTOR: f64 = 3.0;
-/// A token that delays no other is allowed this multiple of the normal latency, within the same
+/// While no token needs protection, each is allowed this multiple of the normal latency, within the same
 /// bound. Reading the rows once then takes under a tenth of a scan, and the rest is useful work.
 const NORMAL_LATENCY_FACTOR: f64 = 5.0;
 /// The mean latency follows at most 32 searches.
@@ -38,6 +39,8 @@ const OVERLOAD_DELAY_FACTOR: f64 = 0.2;
 const MAX_WAIT_FACTOR: u32 = 10;
 /// The vectors of a token that may wait on all coordinators, and on each, before any rate is known.
 const BURST_QUERY_COUNTS: (f64, f64) = (2048.0, 64.0);
+/// For this long after an idle period, the capacity is unknown, so every token would seem to flood.
+const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 /// A congestion has ended when no search has waited or been refused for this long.
 const CONGESTION_MEMORY: Duration = Duration::from_millis(500);
 
@@ -61,6 +64,12 @@ pub struct Limits {
     last_token_id: Option<TokenId>,
     /// When a search last had another token than the one before it.
     token_change_time: Option<Instant>,
+    /// The tokens that a short delay protects, with their last arrivals. One that is refused has a part
+    /// in the overload, and gains more from a high throughput.
+    protected_tokens: HashMap<TokenId, Instant>,
+    /// When the last search arrived, and the first one after an idle period.
+    arrival_time: Option<Instant>,
+    warm_up_time: Instant,
     /// When a search last could not start at once.
     congestion_time: Option<Instant>,
     /// The mean time for which a search runs, and the time of its last sample.
@@ -83,6 +92,9 @@ impl Limits {
             busy_flow_count: 0,
             last_token_id: None,
             token_change_time: None,
+            protected_tokens: HashMap::new(),
+            arrival_time: None,
+            warm_up_time: now,
             congestion_time: None,
             backlog: 0,
             latency: Duration::ZERO,
@@ -98,6 +110,12 @@ impl Limits {
         if self.last_token_id.replace(token_id).is_some_and(|last| last != token_id) {
             self.token_change_time = Some(now);
         }
+        if !is_recent(flow.refusal_time, now) {
+            self.protected_tokens.insert(token_id, now);
+        }
+        if self.arrival_time.replace(now).is_none_or(|time| now - time > LONG_WINDOW) {
+            self.warm_up_time = now;
+        }
         self.max_demand
             .raise_to(self.compute_demand(&flow.traffic, flow.get_backlog(now), now), now);
     }
@@ -105,6 +123,15 @@ impl Limits {
     pub fn record_congestion(&mut self, flow: &mut Flow, now: Instant) {
         flow.record_congestion(now);
         self.congestion_time = Some(now);
+    }
+
+    pub fn record_refusal(&mut self, token_id: TokenId, flow: &mut Flow, now: Instant) {
+        flow.refusal_time = Some(now);
+        self.protected_tokens.remove(&token_id);
+    }
+
+    pub fn remove_idle_tokens(&mut self, now: Instant) {
+        self.protected_tokens.retain(|_, time| now - *time < LONG_WINDOW);
     }
 
     pub fn record_departure(&mut self, flow: &mut Flow, cost: Cost, now: Instant) {
@@ -142,8 +169,10 @@ impl Limits {
             (self.normal_latency_seconds * growth).min(self.latency.as_secs_f64());
     }
 
+    /// Returns whether tokens are limited for each other's sake.
     fn is_shared(&self, now: Instant) -> bool {
         self.token_change_time.is_some_and(|time| now - time < LONG_WINDOW)
+            && now - self.warm_up_time >= WARM_UP_DURATION
     }
 
     /// Returns the cost that is asked for in a second. If it can delay other tokens, the backlog counts
@@ -179,7 +208,7 @@ impl Limits {
     /// Returns the allowed delay of a token that overloads the cluster, as a multiple of the target.
     fn compute_min_delay_factor(&self, now: Instant) -> f64 {
         let base_seconds = BASE_LATENCY_FACTOR * self.base_latency.as_secs_f64();
-        let (seconds, min_factor) = match self.is_shared(now) {
+        let (seconds, min_factor) = match self.is_shared(now) && !self.protected_tokens.is_empty() {
             true => (base_seconds, SHARED_DELAY_FACTOR),
             false => (base_seconds.max(NORMAL_LATENCY_FACTOR * self.normal_latency_seconds), 1.0),
         };

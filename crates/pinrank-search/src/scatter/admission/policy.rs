@@ -38,6 +38,7 @@ impl Policy {
     ) -> Result<(u64, Option<oneshot::Receiver<()>>)> {
         if now - self.sweep_time > LONG_WINDOW {
             self.sweep_time = now;
+            self.limits.remove_idle_tokens(now);
             self.flows.retain(|_, flow| {
                 flow.search_count > 0
                     || flow.traffic.arrival_rate.get_value(now) > cost.total as f64
@@ -59,7 +60,7 @@ impl Policy {
             && (flow.search_count >= self.max_search_count
                 || !can_start && !limits.can_wait(flow, cost, now))
         {
-            flow.refusal_time = Some(now);
+            limits.record_refusal(token_id, flow, now);
             metrics::ADMISSIONS.with_label_values(&["refused"]).inc();
             return Err(create_capacity_error(token_id, flow.search_count));
         }

@@ -100,15 +100,17 @@ async fn simulate_event(
     coordinator_count: usize,
     apply_event: impl Fn(u64, &mut Conditions),
 ) -> History {
-    let history = simulate_scan(coordinator_count, READ_SECONDS, apply_event).await;
+    let history = simulate_scan(coordinator_count, 1, READ_SECONDS, apply_event).await;
     let recovery = history.summarize(EDITORS, 9000..10_000);
     assert!(recovery.refused_count == 0 && recovery.p99_ms <= 50);
     history
 }
 
-/// Like [`simulate_event`], for a cycle that reads the rows in `read_seconds`.
+/// Like [`simulate_event`], for editors with `token_count` tokens, and a cycle that reads the rows in
+/// `read_seconds`.
 async fn simulate_scan(
     coordinator_count: usize,
+    token_count: u8,
     read_seconds: f64,
     apply_event: impl Fn(u64, &mut Conditions),
 ) -> History {
@@ -121,9 +123,10 @@ async fn simulate_scan(
     // Each has its vector count, the fraction of the cycle that it has left, and its signal.
     let mut scans: Vec<(usize, f64, oneshot::Sender<()>)> = Vec::new();
     let (mut outcomes, mut max_running_query_count, mut final_utilization) = (Vec::new(), 0, 0.0);
-    let (mut pending_counts, origin) = ([0; 4], Instant::now());
+    let (mut pending_counts, origin) = ([0; 5], Instant::now());
     for elapsed_ms in 0..11_000 {
-        let sources = vec![Source::new(EDITORS, 1, EDITOR_RATE)];
+        let create_source = |index| Source::new(index, 1, EDITOR_RATE / f64::from(token_count));
+        let sources = (EDITORS..EDITORS + token_count).map(create_source).collect();
         let mut conditions =
             Conditions { sources, speed: 1.0, network_delay: Duration::from_millis(4) };
         if EVENT_MS.contains(&elapsed_ms) {
@@ -181,10 +184,14 @@ async fn simulate_scan(
 /// On separate machines, reading the rows took about 17 ms of a cycle.
 #[tokio::test(start_paused = true)]
 async fn overload_is_answered_at_capacity_if_reading_the_rows_is_slow() {
-    for (coordinator_count, read_seconds) in itertools::iproduct!([1, 10, 22], [0.011, 0.017]) {
-        let history = simulate_scan(coordinator_count, read_seconds, |_, conditions| {
-            conditions.sources[0].rate = 3.0 * CAPACITY;
-        });
+    for (coordinator_count, read_seconds, token_count) in
+        itertools::iproduct!([1, 10, 22], [0.011, 0.017], [1, 4])
+    {
+        let history =
+            simulate_scan(coordinator_count, token_count, read_seconds, |_, conditions| {
+                let rate = 3.0 * CAPACITY / f64::from(token_count);
+                conditions.sources.iter_mut().for_each(|source| source.rate = rate);
+            });
         let history = history.await;
         assert!(history.final_utilization >= 0.93, "{}", history.final_utilization);
         let recovery = history.summarize(EDITORS, 9000..10_000);
@@ -277,6 +284,25 @@ async fn slow_cluster_serves_a_new_token_beside_a_small_one() {
 const DEMAND: SearchDemand =
     SearchDemand { token_id: TokenId([1; _]), query_count: 1, k: 50, row_count: ROW_COUNT };
 const ONE_NODE: ClusterSize = ClusterSize { coordinator_count: 1, group_count: 1 };
+
+#[tokio::test(start_paused = true)]
+async fn tokens_that_start_together_on_an_idle_cluster_do_not_wait() {
+    let admission = Admission::new(&SearchConfig::default());
+    let cluster_size = ClusterSize { coordinator_count: 10, group_count: 4 };
+    // Returns how many of 20 searches for each of 4 tokens start at once.
+    let count_starts = || {
+        let start_search = |index: u8| {
+            let demand = SearchDemand { token_id: TokenId([index % 4; _]), ..DEMAND };
+            admission.acquire_permit(demand, QueueKind::New, cluster_size).now_or_never()
+        };
+        Vec::from_iter((0..80).filter_map(start_search).map(Result::unwrap)).len()
+    };
+    for (idle_seconds, expected) in [(0, 80..=80), (5, 4..=40), (11, 80..=80)] {
+        sleep(Duration::from_secs(idle_seconds)).await;
+        let start_count = count_starts();
+        assert!(expected.contains(&start_count), "{start_count} after {idle_seconds} s");
+    }
+}
 
 #[tokio::test(start_paused = true)]
 async fn repeats_yield_to_new_searches_and_wait_for_a_bounded_time() {
