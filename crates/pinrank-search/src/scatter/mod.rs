@@ -131,6 +131,12 @@ impl SearchCluster {
         Self { duplicates_lookups: true, ..self.clone() }
     }
 
+    /// Keeps the routes current and the search nodes connected, so that a first search waits for
+    /// neither. Never returns.
+    pub async fn follow_routes(&self) {
+        self.state.routes.follow_changes().await
+    }
+
     /// Returns [`crate::RoutingConfig::max_slice_blob_bytes`].
     pub fn max_slice_blob_bytes(&self) -> usize {
         self.state.max_slice_blob_bytes

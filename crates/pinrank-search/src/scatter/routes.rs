@@ -101,6 +101,20 @@ impl RouteCache {
         (!assignment.groups.is_empty() || self.get_routes().is_err()).then_some(assignment)
     }
 
+    /// Resolves each new assignment and membership, which connects to new nodes. Never returns.
+    pub async fn follow_changes(&self) {
+        let (mut assignments, mut members) =
+            (self.assignment.subscribe(), self.membership.subscribe());
+        loop {
+            self.get_routes().ok();
+            tokio::select! {
+                Ok(()) = assignments.changed() => {}
+                Ok(()) = members.changed() => {}
+                else => std::future::pending().await,
+            }
+        }
+    }
+
     fn create_routes(
         &self,
         previous: &Routes,

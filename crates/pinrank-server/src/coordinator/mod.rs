@@ -120,12 +120,14 @@ impl Coordinator {
     }
 
     /// Maintains the tables for which this node is elected, assigns shards if it is elected for that,
-    /// and expires cursors. Never returns.
+    /// expires cursors, and keeps what a search needs current. Never returns.
     pub async fn run_maintenance(self: Arc<Self>) {
         let NodeContext { tables, membership, rpc_client, .. } = &*self.context;
         tokio::join!(
             self.writer.run_maintenance(),
             self.cursors.expire_abandoned(),
+            self.search.follow_routes(),
+            tables.follow_all_tables(),
             run_controller(tables, membership, rpc_client)
         );
     }

@@ -30,6 +30,18 @@ impl Tables {
         tokio::spawn(publisher.publish_heads());
         Ok(receiver)
     }
+
+    /// Keeps the head of every table cached, so that no request waits for a checkpoint and its log.
+    /// Never returns.
+    pub async fn follow_all_tables(&self) {
+        loop {
+            match self.subscribe_heads().await {
+                Ok(_heads) => std::future::pending().await,
+                Err(error) => tracing::warn!(%error, "cannot list the tables to follow"),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
 }
 
 struct HeadPublisher {

@@ -15,7 +15,7 @@ use crate::flight::partitions::plan_partitions;
 use crate::http::create_api_routes;
 use pinrank_search::protocol::{RankRows, TakeRows};
 use pinrank_search::testing::cluster::{
-    TEST_TIMEOUT, TestCluster, add_mock_route, create_config, forward_part,
+    TEST_TIMEOUT, TestCluster, add_mock_route, create_config, forward_part, wait_until,
 };
 use pinrank_search::testing::table::TestTable;
 use pinrank_search::{SearchConfig, SearchNode};
@@ -42,6 +42,21 @@ pub(super) fn create_coordinator(
 
 fn create_scan() -> ReadRequest {
     ReadRequest { table: "photos".into(), scan: true, ..ReadRequest::default() }
+}
+
+#[tokio::test]
+async fn coordinator_follows_tables_before_their_first_request() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(1, None).await;
+    let _table = TestTable::create_random(&cluster, &[10]).await;
+    let (coordinator, ..) = create_coordinator(&cluster, &create_config());
+    let tables = &coordinator.context.tables;
+    let head = cluster.tables.read_head("photos").await.unwrap();
+    assert!(tables.find_cached_head(head.table_id).is_none());
+    tokio::select! {
+        () = coordinator.clone().run_maintenance() => unreachable!(),
+        () = wait_until(|| tables.find_cached_head(head.table_id).is_some()) => {}
+    }
 }
 
 #[tokio::test]
