@@ -16,7 +16,7 @@ use super::change::Change;
 use super::idempotency::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::idempotency::request_log::{RequestState, mark_outcome_unknown};
 use super::queue::Outcome;
-use super::request::WriteRequest;
+use super::request::{WriteClass, WriteRequest};
 use super::write_lock::Permit;
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
@@ -163,8 +163,13 @@ impl TableWriter {
                     self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
                 }
             }
-            change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
             let class = change.get_class(stale_count);
+            // Hundreds of other writes of a bulk load may have committed during the preload.
+            if matches!(class, WriteClass::Bulk) {
+                snapshot = tables.get_newest_seen(request.table_id).await?;
+                measure_phase("prepare", Box::pin(change.repeat_lookups(&snapshot))).await?;
+            }
+            change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
             permit =
                 measure_phase("admission", admission.admit_write(class, stale_count, permit)).await;
             snapshot = tables.get_newest_seen(request.table_id).await?;

@@ -77,3 +77,25 @@ async fn shards_that_running_writes_will_fill_are_merged_once() {
     join_all(paused).await;
     assert_eq!(list_row_counts().await, [4 * ROW_COUNT; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_write_repeats_its_lookup_only_after_many_other_commits() {
+    const ROW_COUNT: i64 = 20_000;
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let mut expected = cluster.read_head_rows().await;
+    for (commit_count, expected_lookup_count) in [(2, 0), (64, 1)] {
+        let rows = create_rows(0..ROW_COUNT, -1);
+        let paused = node.pause_before_commit(node.commit(Write::Upsert(rows.clone()))).await;
+        for label in 0..commit_count {
+            let other_rows = create_rows(label..label + ROW_COUNT, label);
+            node.commit(Write::Upsert(other_rows.clone())).await;
+            expected.extend(other_rows);
+        }
+        let call_count = node.source.call_count.load(Ordering::Relaxed);
+        paused.await;
+        let lookup_count = node.source.call_count.load(Ordering::Relaxed) - call_count;
+        assert_eq!(lookup_count, expected_lookup_count, "after {commit_count} commits");
+        expected.extend(rows);
+        assert!(cluster.read_head_rows().await == expected, "after {commit_count} commits");
+    }
+}

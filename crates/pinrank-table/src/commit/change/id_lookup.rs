@@ -1,7 +1,9 @@
 //! Finds the rows of a write's IDs.
 //!
-//! A node keeps the IDs of the segments that it committed recently. With them, a write by ID rebases over upserts and compactions without a message, and its lookup
-//! skips the segments that search nodes may still be loading.
+//! A node keeps the IDs of the segments that it committed recently. With them, a write by ID rebases
+//! over upserts and compactions without a message, and its lookup skips the segments that search nodes
+//! may still be loading. Each such segment costs a comparison for each ID, whereas search nodes have one
+//! index for all segments. So a large write uses only a few. See journal/load-commits.md.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -29,6 +31,11 @@ const MAX_SEGMENT_COUNT: usize = 256;
 const MAX_CACHED_ID_BYTES: usize = 64 << 20;
 /// Longer than a search node takes to load a segment.
 const RETENTION: Duration = Duration::from_secs(120);
+
+/// A lookup on the search nodes costs about this many comparisons for each ID.
+const LOOKUP_COMPARISONS_PER_ID: usize = 16;
+/// This many take about 2 ms, like the round trip of a lookup.
+const LOOKUP_BASE_COMPARISONS: usize = 1 << 18;
 
 /// With two bits set for each ID, the filter accepts 2% of other IDs.
 const FILTER_IDS_PER_WORD: usize = 4;
@@ -116,16 +123,30 @@ impl RecentSegments {
             .map(|segment| segment.1.clone())
     }
 
-    /// Returns the cached segments that `snapshot` has.
-    fn list_segments(&self, snapshot: &Snapshot) -> Vec<(FileId, Arc<SegmentIds>)> {
-        let segments = self.0.lock();
-        let found = segments.iter().filter(|(id, ..)| snapshot.find_segment(*id).is_some());
-        found.map(|(id, ids, _)| (*id, ids.clone())).collect()
+    /// Returns the newest cached segments of `snapshot` in which `id_count` IDs are found at no more than
+    /// the cost of a lookup.
+    fn list_segments(
+        &self,
+        snapshot: &Snapshot,
+        id_count: usize,
+    ) -> Vec<(FileId, Arc<SegmentIds>)> {
+        let (segments, mut comparison_count) = (self.0.lock(), 0);
+        let found = segments.iter().rev().filter(|(id, ..)| snapshot.find_segment(*id).is_some());
+        let is_affordable = |(_, own, _): &&(_, Arc<SegmentIds>, _)| {
+            comparison_count += own.ids.len().min(id_count);
+            comparison_count <= estimate_lookup_cost(id_count)
+        };
+        found.take_while(is_affordable).map(|(id, ids, _)| (*id, ids.clone())).collect()
     }
 
     pub fn evict_old_segments(&self) {
         self.0.lock().retain(|segment| segment.2.elapsed() < RETENTION);
     }
+}
+
+/// Returns the number of comparisons that cost as much as a lookup of `id_count` IDs.
+pub(super) fn estimate_lookup_cost(id_count: usize) -> usize {
+    LOOKUP_BASE_COMPARISONS + LOOKUP_COMPARISONS_PER_ID * id_count
 }
 
 /// For each segment: the position of each row that was found, and the index of its ID.
@@ -138,7 +159,7 @@ pub(super) async fn find_id_rows(
     snapshot: &Snapshot,
     writer: &TableWriter,
 ) -> Result<IdRows> {
-    let recent = writer.recent_segments.list_segments(snapshot);
+    let recent = writer.recent_segments.list_segments(snapshot, ids.len());
     let excluded = &Vec::from_iter(recent.iter().map(|&(segment_id, _)| segment_id));
     let comparison_count: usize = recent.iter().map(|(_, own)| own.ids.len().min(ids.len())).sum();
     let shared_ids = ids.clone();

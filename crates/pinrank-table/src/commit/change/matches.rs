@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use pinrank_core::{Error, FileId, Predicate, Result, RowIdRef, RowIds, TableSchema};
 use roaring::RoaringBitmap;
 
-use super::id_lookup::{IdPresence, RecentSegments, find_id_rows};
+use super::id_lookup::{IdPresence, RecentSegments, estimate_lookup_cost, find_id_rows};
 use crate::commit::request::Selection;
 use crate::commit::{RowAddress, SliceReader, TableWriter};
 use crate::segment::run_cpu_task;
@@ -198,6 +198,9 @@ impl RowMatches {
                 writer.context.tables.find_referencing_segments(segments, &selection.packs).await?;
             self.whole_segments.get_or_insert_default().extend(referencing.into_keys());
         }
+        if self.needs_new_lookup(snapshot) {
+            self.searched_snapshot = None;
+        }
         if self.rebase(snapshot, &writer.recent_segments) {
             return Ok(());
         }
@@ -212,6 +215,20 @@ impl RowMatches {
         self.unsearched_segments.clear();
         self.searched_snapshot = Some(snapshot.clone());
         self.evaluate_stale_rows(snapshot, writer).await
+    }
+
+    /// Returns whether a rebase to `snapshot` would cost more than [`Self::prepare`] with a new lookup,
+    /// which itself compares the IDs with recent segments. It is false for a selection with a filter.
+    pub fn needs_new_lookup(&self, snapshot: &Snapshot) -> bool {
+        let (Some(ids), None, Some(previous)) = (&self.ids, &self.filter, &self.snapshot) else {
+            return false;
+        };
+        let added =
+            previous.diff_segments(snapshot).filter_map(|(old, new)| new.filter(|_| old.is_none()));
+        let count_comparisons =
+            |segment: &SegmentRef| segment.find_id_range(ids).len().min(segment.row_count as usize);
+        let comparison_count: usize = added.map(|entry| count_comparisons(&entry.segment)).sum();
+        comparison_count > 2 * estimate_lookup_cost(ids.len())
     }
 
     pub fn get_segment(&self, segment_id: FileId) -> Option<&SegmentMatches> {

@@ -192,6 +192,17 @@ impl Change {
         self.prepare_rows(snapshot).await
     }
 
+    /// Looks IDs up again in the committed `snapshot` where that saves most of the next rebase. It writes
+    /// no file. After an error the change must be dropped.
+    pub async fn repeat_lookups(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
+        for Part { matches, .. } in &mut self.parts {
+            if matches.needs_new_lookup(snapshot) {
+                matches.prepare(snapshot, &self.writer).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn prepare_rows(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
         let (writer, context) = (&self.writer, &self.writer.context);
         if let Mutation::TakeDown { .. } = *self.request.mutation {
