@@ -6,6 +6,7 @@ Set PINRANK_URL and PINRANK_TOKEN, then run: python examples/downstream_copy.py 
 import argparse
 import sqlite3
 import time
+import uuid
 
 import pinrank
 
@@ -46,9 +47,10 @@ def main():
     parser.add_argument("--once", action="store_true", help="exit when the copy is current")
     arguments = parser.parse_args()
     table = pinrank.connect().open_table(arguments.table)
+    sqlite3.register_adapter(uuid.UUID, str)
     database = sqlite3.connect(arguments.database)
     database.executescript(
-        "CREATE TABLE IF NOT EXISTS photos (id INTEGER PRIMARY KEY, caption TEXT);"
+        "CREATE TABLE IF NOT EXISTS photos (id PRIMARY KEY, caption TEXT);"
         "CREATE TABLE IF NOT EXISTS position (id INTEGER PRIMARY KEY, table_id, version, cursor)"
     )
     if not database.execute("SELECT * FROM position").fetchone():

@@ -17,7 +17,7 @@ from ._inference import get_missing_classes
 from .errors import InvalidArgumentError
 from .records import TableVersion
 
-RowIds: TypeAlias = Iterable[SupportsIndex]
+RowIds: TypeAlias = Iterable[SupportsIndex | str | uuid.UUID]
 Vectors: TypeAlias = npt.ArrayLike
 
 _UNIT_NANOSECONDS = {
@@ -44,6 +44,11 @@ def convert_argument(value: Any) -> Any:
             return dict(value)
         case decimal.Decimal():
             return str(value)
+        case uuid.UUID():
+            return {"$uuid": str(value)}
+        case bytes() if len(value) == 16:
+            # Libraries without a UUID type return these.
+            return convert_argument(uuid.UUID(bytes=value))
     return _convert_to_list(value)
 
 

@@ -2,6 +2,7 @@
 
 import inspect
 import itertools
+import uuid
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set, ValuesView
 from typing import Any, TypeAlias
 
@@ -110,13 +111,17 @@ def copy_value(value: Any) -> Any:
     return value
 
 
+def is_single_value(value: Any) -> bool:
+    return isinstance(value, uuid.UUID) or np.isscalar(value)
+
+
 def open_iterable(data: Iterable[Any], fill_omitted: bool) -> pa.RecordBatchReader:
     items = iter(data)
     first_items = list(itertools.islice(items, 1))
     if not first_items:
         raise InvalidArgumentError("data is an empty iterable, so it has no schema")
     # Unlike a mapping of columns, a row has a single value as its ID.
-    if isinstance(first_items[0], Mapping) and any(map(np.isscalar, first_items[0].values())):
+    if isinstance(first_items[0], Mapping) and any(map(is_single_value, first_items[0].values())):
         items = itertools.chain(first_items, items)
         rows = list(items if isinstance(data, list | tuple) else map(copy_value, items))
         if not all(isinstance(row, Mapping) for row in rows):
@@ -206,7 +211,7 @@ def convert_pandas_objects(column: Any, fill_omitted: bool) -> pa.Array:
 
 def convert_column(name: str, column: Any, fill_omitted: bool) -> Any:
     """Convert a column to Arrow without changing a value."""
-    if column is None or np.isscalar(column):
+    if column is None or is_single_value(column):
         raise InvalidArgumentError(f"column {name!r} is a single value; pass a row as [row]")
     # pyarrow would store the keys or labels of these, or their values in an arbitrary order.
     if isinstance(column, Mapping | Set) or hasattr(type(column), "columns"):

@@ -12,7 +12,7 @@ from . import _native
 from ._encoding import encode_json
 from ._sources import ArrowData, is_in_memory, open_reader
 from .errors import InvalidArgumentError
-from .records import Commit, CreatedToken, Metric, Role, TokenInfo
+from .records import Commit, CreatedToken, Metric, Role, TokenInfo, decode_commit
 from .snapshot import Snapshot
 from .table import Table
 
@@ -46,6 +46,7 @@ class Client:
     ) -> Table:
         """Create a table from a `pyarrow.Schema`, or from any rows that `Table.upsert` accepts.
 
+        The ID column has integers, strings or UUIDs.
         `dimension` is needed only if the vector column is not a fixed-size list and has no rows.
         `reference_columns` are written as `s3://` URIs or absolute paths, and read as the bytes of
         those objects.
@@ -156,7 +157,7 @@ class Client:
         acknowledgment = self._get_connection().write_rows(
             encode_json(command), reader, is_in_memory(data), _WRITE_CANCELLATION.get(None)
         )
-        return Commit(**json.loads(acknowledgment))
+        return decode_commit(json.loads(acknowledgment))
 
     def __reduce__(self) -> tuple[object, ...]:
         return Client, (self._open_connection,)

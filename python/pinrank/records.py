@@ -1,10 +1,22 @@
 """The results of writes and actions."""
 
+import uuid
 from dataclasses import dataclass, field
-from typing import Literal, TypedDict
+from typing import Any, Literal, TypeAlias, TypedDict
 
 Metric = Literal["cosine", "dot", "l2"]
 Role = Literal["read", "write", "admin"]
+IdType = Literal["integer", "string", "uuid"]
+RowId: TypeAlias = Any
+"""An `int`, a `str` or a `uuid.UUID`, according to the table's `IdType`."""
+
+_ID_CLASSES = {"integer": int, "string": str, "uuid": uuid.UUID}
+
+
+def decode_ids(record: dict[str, Any], *keys: str) -> Any:
+    """Return a JSON `record` with Python objects in its lists of IDs, which have `keys`."""
+    id_class = _ID_CLASSES[record.pop("id_type", "integer")]
+    return record | {key: list(map(id_class, record[key])) for key in keys if key in record}
 
 
 class TableVersion(int):
@@ -31,17 +43,17 @@ class Commit:
     """The number of rows affected."""
     absent_count: int = 0
     """The number of a merge's IDs that have no row and are not barred."""
-    absent_ids: list[int] = field(default_factory=list, repr=False, hash=False)
-    """The smallest 50,000 of those IDs, ascending."""
+    absent_ids: list[RowId] = field(default_factory=list, repr=False, hash=False)
+    """The smallest of those IDs, ascending: 50,000 integers, or 400 kB of other IDs."""
     barred_count: int = 0
     """The number of rows that were not written, because their IDs are taken down."""
-    barred_ids: list[int] = field(default_factory=list, repr=False, hash=False)
-    """The smallest 50,000 of those IDs, ascending."""
+    barred_ids: list[RowId] = field(default_factory=list, repr=False, hash=False)
+    """Like `absent_ids`, for those IDs."""
 
-    def __post_init__(self) -> None:
-        # JSON has the IDs beyond 2**53 as strings.
-        for ids in (self.absent_ids, self.barred_ids):
-            ids[:] = map(int, ids)
+
+def decode_commit(acknowledgment: dict[str, Any]) -> Commit:
+    """Convert the JSON of an acknowledgment."""
+    return Commit(**decode_ids(acknowledgment, "absent_ids", "barred_ids"))
 
 
 class TakedownInfo(TypedDict):
@@ -49,7 +61,7 @@ class TakedownInfo(TypedDict):
 
     version: int
     reason: str
-    ids: list[int]
+    ids: list[RowId]
 
 
 class TakedownList(TypedDict):
@@ -64,8 +76,8 @@ class LostRows(TypedDict):
 
     segment: str
     row_count: int
-    ids: list[int]
-    id_range: list[int]
+    ids: list[RowId]
+    id_range: list[RowId]
 
 
 class WriteInfo(TypedDict):
@@ -77,7 +89,7 @@ class WriteInfo(TypedDict):
     token: str | None
     operation: str
     reason: str
-    ids: list[int]
+    ids: list[RowId]
 
 
 class History(list[WriteInfo]):
@@ -137,6 +149,7 @@ class TableDescription(TypedDict):
     deleted_row_count: int
     segment_count: int
     id_column: str
+    id_type: IdType
     vector_column: str
     dimension: int
     metric: Metric

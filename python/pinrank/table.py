@@ -32,6 +32,8 @@ from .records import (
     TakedownList,
     VersionInfo,
     WriteInfo,
+    decode_commit,
+    decode_ids,
 )
 from .result import Result
 from .snapshot import Snapshot
@@ -175,7 +177,7 @@ class Table(Reader):
             for part in page["takedowns"]:
                 key = version, reason = part["version"], part["reason"]
                 takedowns.setdefault(key, {"version": version, "reason": reason, "ids": []})
-                takedowns[key]["ids"].extend(map(int, part["ids"]))
+                takedowns[key]["ids"].extend(decode_ids(part, "ids")["ids"])
             if "next_page_token" not in page:
                 id_count = sum(len(takedown["ids"]) for takedown in takedowns.values())
                 # Between pages the count may change, but a single page must have every ID.
@@ -202,9 +204,9 @@ class Table(Reader):
         while True:
             page = self._call_action("list_history", **body)
             for part in page["writes"]:
-                part_ids, part["ids"] = part["ids"], []
+                part_ids, part["ids"] = decode_ids(part, "ids")["ids"], []
                 write = writes.setdefault((part["version"], part["sequence"]), part)
-                write["ids"].extend(map(int, part_ids))
+                write["ids"].extend(part_ids)
             if "next_page_token" not in page:
                 break
             body["page_token"] = page["next_page_token"]
@@ -461,8 +463,7 @@ class Table(Reader):
         page_token = None
         while True:
             page = self._call_action("list_lost_rows", page_token=page_token)
-            for rows in page["segments"]:
-                segments.append(rows | {key: [*map(int, rows[key])] for key in ("ids", "id_range")})
+            segments.extend(decode_ids(rows, "ids", "id_range") for rows in page["segments"])
             if (page_token := page.get("next_page_token")) is None:
                 return segments
 
@@ -480,7 +481,7 @@ class Table(Reader):
     def _commit_action(
         self, action: str, conditions: Mapping[str, object], request_id: str | None, **body: object
     ) -> Commit:
-        return Commit(**self._call_action(action, request_id=request_id, **conditions, **body))
+        return decode_commit(self._call_action(action, request_id=request_id, **conditions, **body))
 
     def _commit_rows(
         self, mode: str, data: ArrowData, conditions: Mapping[str, object], request_id: str | None

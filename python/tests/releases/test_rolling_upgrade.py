@@ -16,6 +16,7 @@ import pinrank
 from support.cluster import BINARY_PATH, Cluster, is_listening, pause_processes, wait_until
 from support.commands import create_rows
 from support.data import PHOTOS, QUERIES, create_table, generate_photos
+from support.ids import convert_rows
 from support.oracle import assert_rows_equal, search_rows
 
 PREVIOUS_DIRECTORY = Path(os.environ.get("PINRANK_PREVIOUS_RELEASE", ""))
@@ -239,7 +240,10 @@ def test_stopped_cluster_opens_in_both_releases_until_it_is_finalized(tmp_path, 
             assert_rows_equal(result, search_rows(expected, QUERIES, 50))
             if index == len(binary_paths) - 1:
                 assert read_upgrade_status(cluster)["format_level"] == 1
+                with pytest.raises(pinrank.InvalidArgumentError, match="upgrade finalize"):
+                    create_table(client, "names", convert_rows("string", PHOTOS))
                 read_result(cluster, "upgrade", "finalize")
+                create_table(client, "names", convert_rows("string", PHOTOS))
 
     command = [PREVIOUS_BINARY_PATH, *cluster.command[1:]]
     assert_start_refused(command)

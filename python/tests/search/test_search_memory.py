@@ -1,5 +1,7 @@
 """A table that outgrows --search-memory."""
 
+import uuid
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -39,6 +41,32 @@ def test_full_node_refuses_upserts_but_searches_and_erases(tmp_path):
         assert table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=120)["blockers"] == []
         assert find_files([cluster.data_directory], vector.tobytes()) == []
         assert table.scan().to_arrow().num_rows == 2 * CHUNK_ROW_COUNT - 1
+
+
+@pytest.mark.parametrize("convert_id", ["{:08}".format, lambda number: uuid.UUID(int=number)])
+def test_rows_in_files_keep_their_string_or_uuid_ids(tmp_path, convert_id):
+    with Cluster(tmp_path / "cluster", "--search-memory=16MB", node_count=1) as cluster:
+        rows = generate_rows(0)
+        ids = rows["id"] = list(map(convert_id, range(CHUNK_ROW_COUNT)))
+        table = cluster.connect_client().create_table("photos", rows, vector_column="embedding")
+        wait_until(lambda: list(cluster.data_directory.glob("node-0/search/*.rows")))
+        for index in (7, 8):
+            result = table.search(rows["embedding"][index], k=1, where=f"id <= '{ids[9]}'")
+            assert result.to_arrow()["id"].to_pylist() == [ids[index]]
+            assert table.take_down([ids[index]]).row_count == 1
+            cluster.kill_node(0)
+            cluster.start_node(0)
+        assert table.get(ids[:10]).to_arrow()["id"].to_pylist() == ids[:7] + ids[9:10]
+
+
+def test_long_ids_count_against_the_memory(tmp_path):
+    with Cluster(tmp_path / "cluster", "--search-memory=16MB", node_count=1) as cluster:
+        first, second = map(generate_rows, range(2))
+        for rows in (first, second):
+            rows["id"] = [f"{number:0256}" for number in rows["id"]]
+        table = cluster.connect_client().create_table("photos", first, vector_column="embedding")
+        with pytest.raises(pinrank.InvalidArgumentError, match="besides its ID"):
+            table.upsert(second)
 
 
 def test_rows_in_files_keep_their_types_across_restores(tmp_path):

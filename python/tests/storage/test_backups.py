@@ -10,7 +10,9 @@ import pyarrow as pa
 import pytest
 
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
-from support.data import QUERIES, create_table, generate_photos, get_ids
+from support.commands import Importer
+from support.data import QUERIES, create_table, generate_photos, get_ids, replace_column
+from support.ids import IDS, convert_rows
 from support.oracle import assert_rows_equal
 from support.runbooks import Load, read_rows, run_runbook
 from support.s3 import S3
@@ -146,6 +148,38 @@ def test_backup_copies_only_new_files_and_its_restore_shares_none(cluster, tmp_p
     run_backup(cluster, "restore", "original", tmp_path)
     ids = get_ids(read_rows(cluster.client.open_table("original")))
     assert ids == [row_id for row_id in range(3010) if row_id not in (7, 8)]
+
+
+@pytest.mark.parametrize("id_type", ["string", "uuid"])
+def test_restore_applies_takedowns_of_other_id_types(cluster, tmp_path, id_type):
+    rows, ids = convert_rows(id_type, ROWS[:100]), IDS[id_type][:100]
+    table = create_table(cluster.client, id_type, rows)
+    table.take_down(ids[:20])
+    run_backup(cluster, "create", id_type, tmp_path)
+    table.take_down(ids[20:40], reason="later")
+    wait_for_takedowns(cluster, tmp_path)
+    with Cluster(tmp_path / "new", node_count=1) as new:
+        assert run_backup(new, "restore", id_type, tmp_path)["later_takedown_count"] == 20
+        copy = new.connect_client().open_table(id_type)
+        assert copy.get(ids, columns=["*"]).to_arrow().to_pylist() == rows[40:].to_pylist()
+        assert copy.history([ids[30]])[-1]["reason"] == "later"
+        assert copy.upsert(rows).barred_ids == ids[:40]
+
+
+def test_restore_applies_takedowns_of_a_related_table_with_another_id_type(cluster, tmp_path):
+    ids, location = IDS["uuid"][:100], tmp_path / "backups"
+    rows = replace_column(ROWS[:100], "id", list(map(str, ids)))
+    source = create_table(cluster.client, "texts", rows)
+    source.take_down([str(ids[0]), "no UUID"])
+    importer = Importer(cluster, cluster.client, "uuids", tmp_path)
+    importer.run_command("export", "texts", "export")
+    importer.run_command("import", "uuids", "export", "--id-type=uuid")
+    location.mkdir()
+    run_backup(cluster, "create", "uuids", location)
+    source.take_down([str(ids[1]), "no UUID either"])
+    run_backup(cluster, "restore", "uuids", location, "--new-name=uuid-copy")
+    commit = cluster.client.open_table("uuid-copy").upsert(rows)
+    assert commit.barred_ids == ids[:2]
 
 
 def test_erased_rows_stay_erased_and_leave_the_location_with_their_backups(cluster, tmp_path):

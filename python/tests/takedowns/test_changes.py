@@ -17,6 +17,7 @@ import pinrank.aio
 from support.cluster import BINARY_PATH, REPOSITORY_ROOT
 from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_photos, get_ids
 from support.http import post_search
+from support.ids import IDS, convert_ids, convert_rows
 from support.oracle import assert_rows_equal, search_rows
 
 COLUMNS = ["embedding", "caption", "agency_id", "image", "second", "thumbnail"]
@@ -45,9 +46,11 @@ def replay_changes(copy, changes):
     return cursor
 
 
-def send_random_write(table, rng):
-    ids, agency = rng.sample(range(300), rng.randint(1, 8)), f"agency_id = {rng.randrange(10)}"
+def send_random_write(table, rng, id_type):
+    ids = rng.sample(IDS[id_type][:300], rng.randint(1, 8))
+    agency = f"agency_id = {rng.randrange(10)}"
     rows = generate_photos(rng.choice([3, 150]), rng.randrange(150), seed=rng.randrange(10**6))
+    rows = convert_rows(id_type, rows)
     version = rng.choice(table.list_versions())["version"]
     write = rng.choice(
         [
@@ -59,7 +62,7 @@ def send_random_write(table, rng):
             lambda: table.delete(where=agency),
             lambda: table.delete(ids),
             lambda: table.take_down(ids),
-            lambda: table.lift_takedown(rng.sample(range(300), 100)),
+            lambda: table.lift_takedown(rng.sample(IDS[id_type][:300], 100)),
             lambda: table.restore_version(version),
             lambda: table.compact(purge=True),
         ]
@@ -67,15 +70,17 @@ def send_random_write(table, rng):
     write()
 
 
-def send_column_write(table, rng):
+def send_column_write(table, rng, id_type):
     """Change the second vector column, the thumbnails or the default, or drop a third column."""
     photos = generate_photos(rng.choice([3, 150]), rng.randrange(150), seed=rng.randrange(10**6))
+    photos = convert_rows(id_type, photos)
     vectors = [None if rng.random() < 0.1 else row[:3] for row in photos["embedding"].to_pylist()]
     rows = pa.table({"id": photos["id"], "second": vectors, "thumbnail": photos["image"]})
 
     def change_default():
         ids = get_ids(table.scan(where="second IS NULL", columns=[]).to_arrow())
-        table.merge({"id": [*ids, -1], "second": [[1.0, row_id, 0.0] for row_id in [*ids, -1]]})
+        ids.append(IDS[id_type][-1])
+        table.merge({"id": ids, "second": [[1.0, IDS[id_type].index(key), 0.0] for key in ids]})
         table.set_default_vector_column("second")
         table.set_default_vector_column("embedding")
 
@@ -111,13 +116,14 @@ def prepare_columns(table):
         table.set_default_vector_column("embedding")
 
 
-def check_searches(table, rows):
+def check_searches(table, rows, id_type):
     """Compare a search of each vector column with brute force on `rows`, a downstream copy."""
     for name, dimension, metric in [("embedding", 8, "dot"), ("second", 3, "l2")]:
         filled = [row for row in rows.values() if row[name] is not None]
         schema = pa.schema({"id": pa.int64(), "embedding": pa.list_(pa.float32(), dimension)})
         vectors = pa.table(
-            [[row["id"] for row in filled], [row[name] for row in filled]], schema=schema
+            [[IDS[id_type].index(row["id"]) for row in filled], [row[name] for row in filled]],
+            schema=schema,
         )
         queries = [query[:dimension] for query in QUERIES]
         options = {"vectors": queries, "vector_column": name, "columns": []}
@@ -125,26 +131,26 @@ def check_searches(table, rows):
             with pytest.raises(pinrank.InvalidArgumentError, match="without a vector"):
                 table.search(**options)
             options["where"] = f"{name} IS NOT NULL"
-        assert_rows_equal(
-            table.search(**options).to_arrow(), search_rows(vectors, queries, 10, metric)
-        )
+        expected = convert_rows(id_type, search_rows(vectors, queries, 10, metric))
+        assert_rows_equal(table.search(**options).to_arrow(), expected)
 
 
-def test_replaying_the_feed_gives_the_table(private_cluster):
+@pytest.mark.parametrize("id_type", IDS)
+def test_replaying_the_feed_gives_the_table(private_cluster, id_type):
     """One consumer has values, and copies the table after a gap. The other has only IDs."""
     client, rng = private_cluster.connect_client(), random.Random(0)
-    table = create_table(client, "photos", PHOTOS)
+    table = create_table(client, "photos", convert_rows(id_type, PHOTOS))
     column_rng = random.Random(1)
     reader, _ = open_as_reader(private_cluster, client, "photos")
     copy, start, id_copy, id_start = {}, {"from_version": 0}, {}, {"from_version": 0}
     for round_index in range(12):
         for _ in range(6):
-            send_random_write(table, rng)
+            send_random_write(table, rng, id_type)
             prepare_columns(table)
-            send_column_write(table, column_rng)
+            send_column_write(table, column_rng, id_type)
         if round_index in (4, 8):
-            table.upsert(generate_photos(1, first_id=1000 + round_index))
-            table.erase([1000 + round_index, rng.randrange(300)], wait=True)
+            table.upsert(convert_rows(id_type, generate_photos(1, first_id=1000 + round_index)))
+            table.erase(convert_ids(id_type, [1000 + round_index, rng.randrange(300)]), wait=True)
             with pytest.raises(pinrank.SnapshotExpiredError):
                 reader.changes(**start, columns=COLUMNS).to_arrow()
             result = reader.scan(columns=COLUMNS)
@@ -155,7 +161,7 @@ def test_replaying_the_feed_gives_the_table(private_cluster):
         if cursor := replay_changes(copy, changes):
             start = {"cursor": cursor}
         assert copy == expected
-        check_searches(reader, copy)
+        check_searches(reader, copy, id_type)
         if cursor := replay_changes(id_copy, reader.changes(**id_start).to_arrow()):
             id_start = {"cursor": cursor}
         assert id_copy.keys() == expected.keys()
@@ -176,7 +182,7 @@ def test_every_interface_omits_the_values_of_a_barred_row(cluster, client, table
         (takedown.version, "take_down", 2, None, None),
     ]
 
-    def convert_rows(rows):
+    def convert_changes(rows):
         return [
             (int(row["_version"]), row["_change_type"], int(row["id"]), *map(row.get, columns))
             for row in rows
@@ -184,7 +190,7 @@ def test_every_interface_omits_the_values_of_a_barred_row(cluster, client, table
 
     columns = ["caption", "note"]
     rows = reader.changes(1, columns=columns).to_arrow()
-    assert convert_rows(rows.to_pylist()) == expected
+    assert convert_changes(rows.to_pylist()) == expected
     body = {"from_version": 1, "columns": columns}
     assert stock_client.read_rows(changes={"table": table.name, **body}).equals(rows)
 
@@ -197,12 +203,12 @@ def test_every_interface_omits_the_values_of_a_barred_row(cluster, client, table
             ).json()
         )
         body = {"cursor": pages[-1]["cursor"], "columns": columns}
-    assert [convert_rows(page["rows"]) for page in pages] == [expected[:3], expected[3:]]
+    assert [convert_changes(page["rows"]) for page in pages] == [expected[:3], expected[3:]]
 
     command = [BINARY_PATH, "changes", table.name, "--from-version=1", "--columns=caption,note"]
     environment = os.environ | cluster.get_environment()
     lines = subprocess.check_output([*command, "--json"], env=environment).splitlines()
-    assert convert_rows(map(json.loads, lines)) == expected
+    assert convert_changes(map(json.loads, lines)) == expected
     text = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
     assert "take_down" in text.stdout
     assert f"cursor: {rows['_cursor'][-1]}" in text.stderr

@@ -14,6 +14,7 @@ from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
 from support.commands import Importer
 from support.data import create_table, generate_photos, get_ids, replace_column
 from support.flight import StockClient, expect_error
+from support.ids import convert_ids, convert_rows
 
 PHOTOS = generate_photos(300, blob_bytes=1000)
 
@@ -43,6 +44,25 @@ def assert_erased(cluster, table, erasure, values):
 def replicated_cluster(tmp_path):
     with Cluster(tmp_path / "cluster", "--store=none", "--replicas=2", node_count=4) as cluster:
         yield cluster
+
+
+@pytest.mark.parametrize("id_type", ["string", "uuid"])
+def test_erasure_finds_the_values_of_other_id_types(replicated_cluster, id_type):
+    """A compaction has dropped one blob, and the caption is in a patch file with other rows'."""
+    cluster, rows = replicated_cluster, convert_rows(id_type, PHOTOS)
+    table = create_table(cluster.connect_client(), "photos", rows)
+    replacement = generate_photos(1, first_id=7, blob_bytes=1000, seed=1)
+    table.upsert(convert_rows(id_type, replacement))
+    table.compact()
+    captions = [f"merged {index} " * 20 for index in range(300)]
+    table.merge(pa.table({"id": rows["id"], "caption": captions}))
+    values = [get_image(PHOTOS, 7), get_image(replacement, 0), b"merged 7 ", b"merged 200 "]
+    assert all(find_files([cluster.data_directory], value) for value in values)
+    ids = convert_ids(id_type, [7, 200])
+    assert_erased(cluster, table, table.erase(ids), values)
+    remaining = table.get(rows["id"], columns=["caption"]).to_arrow()["caption"].to_pylist()
+    assert remaining == captions[:7] + captions[8:200] + captions[201:]
+    assert table.upsert(rows).barred_ids == ids
 
 
 def test_command_erases_every_copy_on_a_quiet_table(replicated_cluster, tmp_path):

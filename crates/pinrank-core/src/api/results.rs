@@ -89,10 +89,6 @@ pub struct ColumnDefinition {
     pub data_type: String,
 }
 
-fn is_integer(id_type: &IdType) -> bool {
-    *id_type == IdType::Integer
-}
-
 /// One version of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDescription {
@@ -112,8 +108,8 @@ pub struct TableDescription {
     pub segment_count: usize,
     /// The ID column.
     pub id_column: String,
-    /// The type of the IDs. It is omitted for integers.
-    #[serde(default, skip_serializing_if = "is_integer")]
+    /// The type of the IDs.
+    #[serde(default)]
     pub id_type: IdType,
     /// The default vector column.
     pub vector_column: String,

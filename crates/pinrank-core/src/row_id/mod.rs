@@ -85,7 +85,7 @@ impl IdType {
     }
 }
 
-fn check_length(text: &str) -> Result<&str> {
+pub(crate) fn check_length(text: &str) -> Result<&str> {
     if !(1..=MAX_ID_BYTES).contains(&text.len()) {
         return Err(Error::invalid_argument(format!(
             "row ID \"{text:.64}\" has {} bytes; it must have 1 to {MAX_ID_BYTES}",
@@ -176,6 +176,17 @@ impl RowIdRef<'_> {
                 groups.map(|range| hex::encode(&uuid[range])).join("-")
             }
         }
+    }
+
+    /// Returns the ID of `id_type` that has the same text, if there is one. A table that is imported
+    /// from another's export can have another type of ID, and must still get its takedowns.
+    pub fn convert_by_text(self, id_type: IdType) -> Option<RowId> {
+        if self.get_type() == id_type {
+            return Some(self.to_id());
+        }
+        let mut ids = RowIdsBuilder::default();
+        id_type.parse_id(&self.format_text(), &mut ids).ok()?;
+        Some(ids.finish().get_id(0).to_id())
     }
 
     /// Returns the form in page tokens and cursors, which includes the type and has no `/`.

@@ -4,6 +4,7 @@ mod cast;
 mod encoding;
 mod evolution;
 mod extension;
+mod ids;
 mod normalize;
 mod scalar_cast;
 mod struct_nulls;
@@ -24,10 +25,11 @@ use self::encoding::EncodedSchema;
 pub use self::evolution::MAX_VECTOR_COLUMN_COUNT;
 pub(crate) use self::extension::check_period_ordinals;
 pub use self::extension::{copy_pandas_type, get_pandas_type};
+use self::ids::create_id_field;
 pub(crate) use self::scalar_cast::convert_temporal_keys;
 pub use self::struct_nulls::restore_struct_nulls;
 use self::types::{
-    REFERENCE_KEY, create_blob_field, create_id_field, create_narrow_field, create_reference_field,
+    REFERENCE_KEY, create_blob_field, create_narrow_field, create_reference_field,
     create_vector_field,
 };
 pub(crate) use self::types::{get_list_item, is_binary};

@@ -9,7 +9,8 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::extension::{check_extension_type, check_period_ordinals, get_pandas_type};
-use super::types::{create_type_error, get_decoded_type, is_binary};
+use super::ids::normalize_ids;
+use super::types::{get_decoded_type, is_binary};
 use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, RowIds, TableSchema};
 
@@ -161,11 +162,10 @@ impl TableSchema {
         if self.is_reference_column(index) && get_decoded_type(array.data_type()).is_string() {
             return self.normalize_column(index, &cast(array, &DataType::LargeBinary)?);
         }
-        let converted = cast_to_field(array, &self.arrow_schema.fields()[index])?;
-        // A floating-point ID may already have been rounded to another row's ID.
-        if index == self.id_column && get_decoded_type(array.data_type()).is_floating() {
-            return Err(create_type_error("integer IDs", array.data_type()).into());
+        if index == self.id_column {
+            return normalize_ids(array, &self.arrow_schema.fields()[index], self.id_type());
         }
+        let converted = cast_to_field(array, &self.arrow_schema.fields()[index])?;
         if self.blob_columns.contains(&index) {
             let mut lengths = converted.as_binary::<i64>().offsets().lengths().enumerate();
             if let Some((row, length)) = lengths.find(|&(_, length)| length > MAX_BLOB_BYTES) {

@@ -66,7 +66,7 @@ fn invalid_schemas_are_refused() {
     for (name, data_type, expected_text) in [
         ("_score", "Int64", "column '_score': the name is reserved"),
         ("", "Int64", "1 to 255 bytes"),
-        ("id", "Utf8", "expected integer IDs"),
+        ("id", "Binary", "expected integer IDs, string IDs, or UUIDs"),
         ("vector", "List(Utf8)", "expected a list of floats or integers"),
         ("vector", "FixedSizeList(3 x Float32)", "expected dimension 2"),
         ("image", "Utf8", "expected binary blobs"),
@@ -166,6 +166,41 @@ fn invalid_ids_are_refused_with_their_row() {
     ] {
         assert_refused(
             normalize_column("id", "Int16", create_array(data_type, ids)),
+            expected_text,
+        );
+    }
+}
+
+#[test]
+fn string_and_uuid_ids_are_converted_or_refused_with_their_row() {
+    const UUID_TYPE: &str = "FixedSizeBinary(16)";
+    let (text, longest) = ("00112233-4455-6677-8899-aabbccddeeff", "é".repeat(128));
+    let uuids = create_array(UUID_TYPE, json!([text.replace('-', "")]));
+    for (id_type, ids, expected) in [
+        (
+            "Utf8",
+            create_array("Utf8View", json!([longest])),
+            create_array("Utf8", json!([longest])),
+        ),
+        (UUID_TYPE, create_array("LargeUtf8", json!([text.to_uppercase()])), uuids.clone()),
+        (UUID_TYPE, cast(&uuids, &DataType::Binary).unwrap(), uuids.clone()),
+    ] {
+        assert_eq!(&normalize_column("id", id_type, ids).unwrap(), &expected);
+    }
+    for (id_type, data_type, ids, expected_text) in [
+        ("Utf8", "Utf8", json!(["a", null]), "row 101, column 'id': the value must not be null"),
+        ("Utf8", "Utf8", json!(["a", ""]), "row 101, column 'id': row ID \"\" has 0 bytes"),
+        ("Utf8", "Utf8", json!([longest + "a"]), "has 257 bytes"),
+        ("Utf8", "Utf8", json!(["a", "A", "a"]), "row 102, column 'id': ID 'a' is repeated"),
+        ("Utf8", "Int64", json!([1]), "expected string IDs"),
+        ("Utf8", "Binary", json!(["61"]), "expected string IDs"),
+        (UUID_TYPE, "Utf8", json!([text, "sixteen letters!"]), "row 101, column 'id': row ID"),
+        (UUID_TYPE, "Utf8", json!([text, text.to_uppercase()]), "is repeated"),
+        (UUID_TYPE, "Binary", json!(["61"]), "row 100, column 'id'"),
+        (UUID_TYPE, "Int64", json!([1]), "expected UUIDs"),
+    ] {
+        assert_refused(
+            normalize_column("id", id_type, create_array(data_type, ids)),
             expected_text,
         );
     }

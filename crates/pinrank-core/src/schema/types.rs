@@ -59,13 +59,6 @@ pub(super) fn validate_vector_type(data_type: &DataType) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn create_id_field(field: &Field) -> Result<Field> {
-    if !get_decoded_type(field.data_type()).is_integer() {
-        return Err(create_type_error("integer IDs", field.data_type()));
-    }
-    Ok(Field::new(field.name(), DataType::Int64, false))
-}
-
 pub(super) fn create_vector_field(field: &Field, dimension: Option<usize>) -> Result<Field> {
     let data_type = get_decoded_type(field.data_type());
     validate_vector_type(data_type)?;

@@ -19,8 +19,8 @@ pub(crate) const RESERVATION_TTL: Duration = Duration::from_secs(15);
 pub(crate) const BUDGETS_KEY: &str = "search/budgets";
 /// The memory of typical filter columns, for each vector column. What exceeds it can be evicted.
 pub(crate) const FILTER_BYTES_PER_ROW: usize = 16;
-/// A row's ID, its entry in the ID index, and its offset in the row file.
-const ROW_OVERHEAD_BYTES: usize = 8 + ID_INDEX_BYTES_PER_ROW + 4;
+/// A row's entry in the ID index, and its offset in the row file.
+const ROW_OVERHEAD_BYTES: usize = ID_INDEX_BYTES_PER_ROW + 4;
 /// A write fills a node up to this. The rest is for writes that are not checked.
 pub(crate) const MAX_FILLED_PERCENT: usize = 95;
 pub(crate) const FULL_DISK_CAUSE: &str = "its disk is full, so whole rows must fit; free disk space, add \
@@ -106,8 +106,8 @@ impl Capacity {
         }
         let cause = match self.stores_rows {
             true => format!(
-                "the scan codes of {} dimensions take up to {} bytes a row; add search nodes, raise \
-                 --search-memory, or run compact --purge after deleting or replacing rows",
+                "the scan codes of {} dimensions take up to {} bytes a row, besides its ID; add search \
+                 nodes, raise --search-memory, or run compact --purge after deleting or replacing rows",
                 schema.count_dimensions(),
                 estimate_row_bytes(schema.list_vector_columns())
             ),
@@ -135,7 +135,8 @@ pub(crate) fn estimate_required_bytes(
     let columns = schema.stored_vector_columns().iter().copied();
     let columns = columns
         .filter(|column| segment.has_dropped_values(schema) || !schema.is_dropped(column.index));
-    segment.row_count as usize * estimate_row_bytes(columns) + column_bytes
+    let row_bytes = segment.get_mean_id_bytes(schema) + estimate_row_bytes(columns);
+    segment.row_count as usize * row_bytes + column_bytes
 }
 
 /// A column counts even before it is filled, so that filling it cannot be refused halfway.

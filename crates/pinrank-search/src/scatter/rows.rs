@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{Error, FileId, Predicate, Result, RowIds, TableSchema};
+use pinrank_core::{Error, FileId, IdType, Predicate, Result, RowIds, TableSchema};
 use pinrank_table::{RowAddress, RowCondition, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -201,6 +201,15 @@ impl SearchCluster {
     pub fn estimate_row_bytes(&self, snapshot: &Snapshot, columns: &[usize]) -> usize {
         let widest = self.state.shard_maps.get_shards(snapshot).widest_segment;
         widest.map_or(1, |segment| compute_row_bytes(&segment, &snapshot.schema, columns))
+    }
+
+    /// Estimates the size of an ID from the segment with the largest rows.
+    pub fn estimate_id_bytes(&self, snapshot: &Snapshot) -> usize {
+        if snapshot.schema.id_type() == IdType::Integer {
+            return size_of::<i64>();
+        }
+        let widest = self.state.shard_maps.get_shards(snapshot).widest_segment;
+        widest.map_or(0, |segment| segment.get_mean_id_bytes(&snapshot.schema))
     }
 
     /// Returns the mean size of all blobs of a row.

@@ -110,7 +110,7 @@ impl TableWriter {
         lineage.sources.insert(series.table_id, sent_version);
 
         let has_same_history = tables.storage().read_history_id().await? == history_id;
-        let sources = lineage.sources.clone();
+        let (sources, id_type) = (lineage.sources.clone(), table.get_id_type()?);
         let related_tables =
             tables.list_related_tables(&Vec::from_iter(sources.keys().copied())).await?;
         for related in &related_tables {
@@ -137,7 +137,9 @@ impl TableWriter {
             *covered_version =
                 later.first().map_or(version, |newest| newest.version).max(*covered_version);
             time = if table_id == series.table_id { start_time } else { time };
-            records.extend(later);
+            records.extend(later.into_iter().filter_map(|record| {
+                Some(BlocklistRecord { id: record.id.as_ref().convert_by_text(id_type)?, ..record })
+            }));
         }
         records.sort_by_key(|record| (record.id.clone(), record.version));
         records.dedup_by(|left, right| left.id == right.id);

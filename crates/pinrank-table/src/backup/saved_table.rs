@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt};
 use pinrank_catalog::KeyRange;
 use pinrank_core::api::TagInfo;
-use pinrank_core::{Error, FileId, FileRef, Result, TableId};
+use pinrank_core::{Error, FileId, FileRef, IdType, Result, TableId};
 use pinrank_storage::{ArchivedKeys, Storage};
 
 use crate::keys::{TableKeys, format_head_key};
@@ -44,6 +44,16 @@ pub(super) async fn read_keys(tables: &Tables, name: &str, id: TableId) -> Resul
 }
 
 impl SavedTable {
+    /// Returns the type of the row IDs, which no version changes.
+    pub fn get_id_type(&self) -> Result<IdType> {
+        let schemas = self.log.iter().filter_map(|(_, entry)| entry.schema.as_ref());
+        let mut schemas = self.checkpoints.iter().map(|snapshot| &snapshot.schema).chain(schemas);
+        Ok(schemas
+            .next()
+            .ok_or_else(|| Error::data_corrupted("the table has no schema"))?
+            .id_type())
+    }
+
     /// `storage` has the files that `keys` name. `cluster` only provides the clock.
     pub async fn load(
         cluster: &Tables,

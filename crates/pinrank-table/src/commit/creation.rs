@@ -8,7 +8,7 @@ use futures::Stream;
 use pinrank_catalog::{Compare, FormatLevel, Transaction};
 use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::row_size::check_null_row;
-use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
+use pinrank_core::{CommitId, Error, ErrorCode, IdType, Result, TableId, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
@@ -56,6 +56,10 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let CreationRecords { tables, name, request_id, call_key, .. } = records;
         check_null_row(schema.stored_schema().fields())?;
+        if schema.id_type() != IdType::Integer {
+            let feature = format!("an ID column of the type {}", schema.id_type());
+            tables.catalog().require_format_level(FormatLevel::RELEASE_0_3, &feature).await?;
+        }
         let mut fingerprint = hash_definition(&schema);
         let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
         if let Some(record) = records.find_creation().await? {

@@ -66,9 +66,9 @@ pub struct SegmentRef {
     pub pack_list: Option<FileRef>,
     /// The number of rows, deleted ones included. At least 1.
     pub row_count: u32,
-    /// The smallest row ID, or `i64::MIN` if the IDs are not integers.
+    /// The smallest row ID. IDs that are not integers have no bounds, and this is their mean size.
     pub min_id: i64,
-    /// The largest row ID, or `i64::MAX` if the IDs are not integers.
+    /// The largest row ID, or `min_id` if the IDs are not integers.
     pub max_id: i64,
     /// The total length of the rows' blobs in packs, where a reference has only its record.
     pub blob_bytes: u64,
@@ -87,6 +87,14 @@ impl SegmentRef {
     /// Returns whether the segment may have values in columns that `schema` has dropped.
     pub fn has_dropped_values(&self, schema: &TableSchema) -> bool {
         usize::from(self.dropped_column_count) < schema.dropped_columns().len()
+    }
+
+    /// Returns the mean [`RowIdRef::count_bytes`] of the segment's IDs, rounded up.
+    pub fn get_mean_id_bytes(&self, schema: &TableSchema) -> usize {
+        match schema.id_type() {
+            IdType::Integer => size_of::<i64>(),
+            _ => self.min_id as usize,
+        }
     }
 
     /// Returns the indexes of the `sorted_ids` that lie within the segment's bounds.
@@ -251,7 +259,10 @@ pub async fn write_segment(
 
 fn compute_id_range(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(i64, i64)> {
     if schema.id_type() != IdType::Integer {
-        return Ok((i64::MIN, i64::MAX));
+        let byte_counts = batches.iter().map(|batch| schema.get_ids(batch).count_bytes());
+        let row_count: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        let mean_bytes = byte_counts.sum::<usize>().div_ceil(row_count.max(1)) as i64;
+        return Ok((mean_bytes, mean_bytes));
     }
     let arrays = batches.iter().map(|batch| batch.column(schema.id_column()));
     let ids = arrays.flat_map(|array| array.as_primitive::<Int64Type>().values()).copied();

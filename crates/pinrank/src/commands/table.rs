@@ -11,7 +11,7 @@ use pinrank_core::api::{
     DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions, RestoreVersion,
     SetRetention, WriteCommand,
 };
-use pinrank_core::{Metric, TableId};
+use pinrank_core::{IdType, Metric, TableId};
 
 use super::columns::{ColumnCommand, parse_column};
 use super::connection::CommonOptions;
@@ -106,6 +106,9 @@ pub struct CreateCommand {
     /// The name of the ID column
     #[arg(long, value_name = "NAME", default_value = DEFAULT_ID_COLUMN)]
     id_column: String,
+    /// The type of the IDs: integer, string or uuid
+    #[arg(long, value_name = "TYPE", default_value_t)]
+    id_type: IdType,
     /// The name of the vector column
     #[arg(long, value_name = "NAME", default_value = DEFAULT_VECTOR_COLUMN)]
     vector_column: String,
@@ -194,13 +197,14 @@ impl CreateCommand {
             dimension,
             metric,
             id_column,
+            id_type,
             vector_column,
             columns,
             blob_columns,
             reference_columns,
         } = self;
         let mut fields = vec![
-            Field::new(&id_column, DataType::Int64, false),
+            id_type.create_field(&id_column),
             Field::new(&vector_column, DataType::new_list(DataType::Float32, true), false),
         ];
         for ColumnDefinition { name, data_type } in columns {

@@ -91,13 +91,7 @@ impl BlockRows {
 impl Cursor {
     /// Returns the memory to reserve for a cursor on `request`.
     pub fn estimate_bytes(request: &ReadRequest) -> usize {
-        let resident_row_count = match request.min_score {
-            Some(_) => request.max_row_count(),
-            None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
-        };
-        let order_bytes =
-            if request.is_unbounded() { 0 } else { resident_row_count * RANKED_ROW_BYTES };
-        order_bytes
+        count_resident_rows(request) * RANKED_ROW_BYTES
             + MAX_CONCURRENT_BLOCK_COUNT * get_reserved_block_bytes(request)
             + REQUEST_COPY_COUNT * count_request_bytes(request)
             + LOOKUP_BYTES_PER_ID * request.ids.as_ref().map_or(0, RowIds::len)
@@ -172,6 +166,8 @@ impl Cursor {
             (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
         let (requested_range, returns_records) = (request.row_range(), request.references);
         let takedown_version = request.takedown_version;
+        let id_bytes = search.estimate_id_bytes(&snapshot);
+        let ranked_row_bytes = RANKED_ROW_BYTES + id_bytes.saturating_sub(size_of::<i64>());
         let (row_counts, order) = if let Some(aggregation) = aggregation {
             let reserve_memory = |byte_count| reservation.grow_to(cursor_bytes + byte_count);
             let filter = request.filter.as_deref();
@@ -180,13 +176,19 @@ impl Cursor {
             let rows = Box::pin(rows).await?;
             (vec![rows.row_count], RowOrder::Aggregated(rows))
         } else if request.query_count().is_some() {
+            // The estimate did not know the table, and so assumed integer IDs.
+            if ranked_row_bytes > RANKED_ROW_BYTES {
+                cursor_bytes +=
+                    count_resident_rows(&request) * (ranked_row_bytes - RANKED_ROW_BYTES);
+                reservation.grow_to(cursor_bytes)?;
+            }
             if request.k.is_none() {
                 let rank_request = create_rank_request(snapshot.clone(), &request, usize::MAX)?;
                 let reserve_rows =
-                    |count| reservation.grow_to(cursor_bytes + count * RANKED_ROW_BYTES);
+                    |count| reservation.grow_to(cursor_bytes + count * ranked_row_bytes);
                 let ranking = Box::pin(search.rank_all_rows(rank_request, reserve_rows));
                 let ranking = observe_phase("rank", ranking).await?;
-                cursor_bytes += ranking.scores.len() * RANKED_ROW_BYTES;
+                cursor_bytes += ranking.scores.len() * ranked_row_bytes;
                 (request.k, first_ranking) = (Some(MAX_K), Some(ranking));
             }
             let (search, snapshot) = (search.clone(), snapshot.clone());
@@ -220,15 +222,16 @@ impl Cursor {
             blob_grant: None,
             zone_workers: Vec::new(),
         };
+        let id_block_row_count = FIRST_ID_BLOCK_ROW_COUNT.min(MAX_BLOCK_BYTES / ranked_row_bytes);
         let max_first_row_count =
-            if columns.len() == 1 { FIRST_ID_BLOCK_ROW_COUNT } else { FIRST_BLOCK_ROW_COUNT };
+            if columns.len() == 1 { id_block_row_count } else { FIRST_BLOCK_ROW_COUNT };
         if header.range.end - header.range.start > max_first_row_count as u64 {
             cursor_bytes += MAX_CONCURRENT_BLOCK_COUNT * (MAX_BLOCK_BYTES - reserved_block_bytes);
             reserved_block_bytes = MAX_BLOCK_BYTES;
             reservation.grow_to(cursor_bytes)?;
         }
         let block_row_count = AtomicUsize::new(match columns.len() {
-            1 => FIRST_ID_BLOCK_ROW_COUNT,
+            1 => id_block_row_count,
             _ => FIRST_BLOCK_ROW_COUNT
                 .min(BLOCK_BYTES.div_ceil(search.estimate_row_bytes(&snapshot, &columns))),
         });
@@ -388,6 +391,15 @@ impl Cursor {
 
 pub(super) fn count_request_bytes(request: &ReadRequest) -> usize {
     request.count_vector_bytes() + request.filter.as_ref().map_or(0, String::len)
+}
+
+/// Returns the most rows whose order the cursor of `request` holds at a time.
+fn count_resident_rows(request: &ReadRequest) -> usize {
+    match request.min_score {
+        _ if request.is_unbounded() => 0,
+        Some(_) => request.max_row_count(),
+        None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
+    }
 }
 
 /// Returns the memory for each block that the cursor of `request` reserves before it knows its row

@@ -4,7 +4,7 @@ import { AuthenticationError, ExpiryError, callAction, describeTable, readRows }
 import { createCard, createColumnList, createImages, openBlob } from "./rows.js";
 import { deleteToken, getEpoch, getToken, hasOutdatedToken, startEpoch, storeToken } from "./session.js";
 import { clearStatus, showStatus } from "./status.js";
-import { checkFragment, createLink, createRequest, getSearchedId, getView, normalizeLink } from "./view.js";
+import { checkFragment, createLink, createRequest, findSearchedId, getView, normalizeLink } from "./view.js";
 
 const STATUS_INTERVAL_MS = 10_000;
 const NO_TABLES_MESSAGE = "The cluster has no tables.";
@@ -116,8 +116,7 @@ async function showGrid(view, signal) {
   clearGrid("Searching…");
   searchFields.text.value = view.text;
   searchFields.where.value = view.where;
-  const isRanked = view.like && !getSearchedId(view);
-  Object.assign(getElement("leave-ranking"), { href: createLink({ like: "", photo: "" }), hidden: !isRanked });
+  Object.assign(getElement("leave-ranking"), { href: createLink({ like: "", photo: "" }), hidden: !view.like });
   try {
     const { tables } = await callAction("list_tables", {}, signal);
     const table = view.table || tables[0];
@@ -131,7 +130,11 @@ async function showGrid(view, signal) {
       searchFields.table.prepend(new Option(table, table, false, true));
       throw new Error(`This token has no table named "${table}". Choose one from the menu.`);
     }
-    const description = await describeTable(table, signal);
+    const tableDescription = await describeTable(table, signal);
+    const hasRow = async (id) => (await readRows(table, { ids: [id], columns: [] }, signal)).rows.length > 0;
+    const description = { ...tableDescription, searchedId: await findSearchedId(view, tableDescription, hasRow) };
+    const isRanked = view.like && !description.searchedId;
+    getElement("leave-ranking").hidden = !isRanked;
     getElement("display-hint").hidden = Object.values(description.display).some((name) => typeof name === "string");
     const subject = isRanked ? `best matches for photo ${view.like}` : "photos";
     await appendPage(createRequest(view, description), description, subject, signal);

@@ -1,6 +1,6 @@
 // Renders rows. Table data reaches the document only as text nodes, so it is never parsed as markup.
 
-import { createLink, getCardImageColumn, getSearchedId, getView } from "./view.js";
+import { createLink, getCardImageColumn, getView } from "./view.js";
 
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -38,7 +38,7 @@ function createRightsMarks(row, { rights_column: column, usable_values: usableVa
   return [createElement("span", { className: `rights ${isUsable ? "usable" : "unusable"}`, title }, text)];
 }
 
-export function createCard(row, { id_column: idColumn, display }) {
+export function createCard(row, { id_column: idColumn, display, searchedId }) {
   const card = document.getElementById("card").content.firstElementChild.cloneNode(true);
   const select = (selector) => card.querySelector(selector);
   const [id, imageUrl] = [row[idColumn], getValue(row, getCardImageColumn(display))];
@@ -51,7 +51,7 @@ export function createCard(row, { id_column: idColumn, display }) {
   const view = getView();
   if (view.like === String(id)) card.append(createElement("p", { className: "picked" }, "The photo that you picked"));
   select(".open").href = createLink({ photo: id });
-  select(".similar").href = createLink({ like: id, photo: "", text: getSearchedId(view) ? "" : view.text });
+  select(".similar").href = createLink({ like: id, photo: "", text: searchedId ? "" : view.text });
   return card;
 }
 

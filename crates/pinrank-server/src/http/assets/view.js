@@ -3,6 +3,8 @@
 
 const PAGE_ROW_COUNT = 48;
 const RANKED_ROW_COUNT = 10 * PAGE_ROW_COUNT;
+const MAX_ID_BYTES = 256;
+const ID_PATTERNS = { integer: /^-?\d+$/, uuid: /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i };
 /** `like` is the row that ranks the others, and `photo` the row that is open. */
 const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
 
@@ -38,9 +40,12 @@ export function normalizeLink() {
   return invalidFields ? `${createLink()}&${invalidFields}` : createLink();
 }
 
-/** Returns the row ID that the view's search text is, or null if the text is caption words. */
-export function getSearchedId({ text }) {
-  return /^-?\d+$/.test(text) ? text : null;
+/** Returns the row ID that the view's search text is, or null if the text is caption words. Any text
+ * could be a string ID, so there `hasRow` decides. */
+export async function findSearchedId({ text }, { id_type: idType = "integer" }, hasRow) {
+  const isId =
+    idType === "string" ? text && new Blob([text]).size <= MAX_ID_BYTES && (await hasRow(text)) : ID_PATTERNS[idType].test(text);
+  return isId ? text : null;
 }
 
 export function getCardImageColumn(display) {
@@ -63,8 +68,7 @@ function createCaptionConditions(text, column) {
 }
 
 /** Returns the read request for the first page of `view`. */
-export function createRequest(view, { display }) {
-  const id = getSearchedId(view);
+export function createRequest(view, { display, searchedId: id }) {
   const conditions = id ? [] : createCaptionConditions(view.text, display.caption_column);
   if (view.where) conditions.unshift(conditions.length > 0 ? `(${view.where})` : view.where);
   const selection =

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use pinrank_core::IdType;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
@@ -57,8 +58,7 @@ impl InputProfile {
         let (finder, inspection) = (Arc::new(DuplicateFinder::new()), Arc::new(inspection));
         let tasks = (0..).zip(splits.clone()).map(|(index, split)| {
             let (finder, inspection) = (finder.clone(), inspection.clone());
-            let add_ids =
-                move |ids: Vec<i64>| finder.add_ids(&ids, index).context("cannot write to TMPDIR");
+            let add_ids = move |ids| finder.add_ids(&ids, index);
             async move { spawn_blocking(move || split.inspect_rows(&inspection, add_ids)).await? }
         });
         let mut summaries = stream::iter(tasks).buffered(job_count).zip(stream::iter(splits));
@@ -84,6 +84,13 @@ impl InputProfile {
         let is_joined = has_matrices && row_counts[0] > 0 && !profile.has_column(matrix_column);
         profile.has_generated_ids =
             has_matrices && !(is_joined && profile.has_column(&inspection.id_column));
+        ensure!(
+            !profile.has_generated_ids || inspection.id_type == IdType::Integer,
+            "the IDs have the type {}, so the rows of .npy files cannot be numbered; add files that \
+             have the ID column '{}' and no vectors",
+            inspection.id_type,
+            inspection.id_column
+        );
         block_in_place(|| profile.check_ids(&finder, !is_joined))?;
         if is_joined {
             profile.matrix_splits =
@@ -157,8 +164,8 @@ impl InputProfile {
     fn check_ids(&self, finder: &DuplicateFinder, has_matrix_ids: bool) -> Result<()> {
         for (index, CountedSplit { split, rows, .. }) in (0..).zip(&self.splits) {
             if has_matrix_ids && let Format::Npy { first_id, .. } = split.file.format {
-                let ids = rows.clone().map(|row| first_id + row as i64).collect_vec();
-                finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
+                let ids = rows.clone().map(|row| first_id + row as i64).collect();
+                finder.add_ids(&ids, index)?;
             }
         }
         if let Some(Duplicate { id, split_indexes }) = finder.find_duplicate()? {
@@ -202,7 +209,7 @@ impl InputProfile {
             let path = other.split.file.path.display();
             ensure!(
                 self.matrix_splits.is_empty(),
-                "{path} has no ID column '{id_column}'; name its column of integer IDs with \
+                "{path} has no ID column '{id_column}'; name its column of IDs with \
                  --id-column, or pass --first-id 0 to number the rows"
             );
             bail!(

@@ -10,7 +10,7 @@ use clap::Args;
 use itertools::Itertools;
 use pinrank_client::{Client, Table};
 use pinrank_core::api::{CreateTable, TableDescription, TableDisplay, VectorColumnDefinition};
-use pinrank_core::{ErrorCode, Metric, TableSchema};
+use pinrank_core::{ErrorCode, IdType, Metric, TableSchema};
 use tokio::task::block_in_place;
 
 use super::blobs::{BlobLoader, BlobOptions};
@@ -31,6 +31,10 @@ pub(super) struct TableOptions {
     /// The ID column [default: id]
     #[arg(long, value_name = "NAME")]
     id_column: Option<String>,
+    /// The type of the IDs: integer, string or uuid [default: that of the column in Parquet and
+    /// Arrow files; integer for CSV and JSON]
+    #[arg(long, value_name = "TYPE")]
+    id_type: Option<IdType>,
     /// The vector column [default: the only list of floats; embedding for .npy]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
@@ -59,7 +63,7 @@ fn parse_field(text: &str) -> Result<Field> {
 
 impl TableOptions {
     /// Fails if an option differs from the existing table, on which it could have no effect.
-    fn check_table(&self, table: &TableDefinition) -> Result<()> {
+    fn check_table(&self, table: &TableDescription) -> Result<()> {
         fn check_option<T: PartialEq + Display>(
             name: &str,
             given: &Option<T>,
@@ -84,6 +88,7 @@ impl TableOptions {
             bail!("'{name}' is a reference column of the existing table");
         }
         check_option("--id-column", &self.id_column, &table.id_column)?;
+        check_option("--id-type", &self.id_type, &table.id_type)?;
         check_option("--vector-column", &self.vector_column, &table.vector_column)?;
         check_option("--metric", &self.metric, &table.metric)
     }
@@ -107,6 +112,20 @@ impl TableOptions {
             }
         }
         Ok(())
+    }
+
+    /// Returns the ID type that `--column` declares, or else the files. Producers choose an arbitrary
+    /// type for an empty file, so integers prevail.
+    fn find_declared_id_type(&self, splits: &[Split]) -> Option<IdType> {
+        let name = self.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
+        let find_type = |field: &Field| {
+            IdType::from_declared_type(field.data_type()).filter(|_| field.name() == name)
+        };
+        let fields = splits.iter().flat_map(|split| &split.file.fields);
+        self.columns.iter().find_map(find_type).or_else(|| {
+            let types = fields.filter_map(|field| find_type(field));
+            types.find_or_first(|&id_type| id_type == IdType::Integer)
+        })
     }
 
     fn apply_defaults(&mut self, defaults: TableDefinition) {
@@ -171,7 +190,8 @@ impl Target {
                     field.data_type()
                 );
             }
-            options.check_table(&description.into())?;
+            options.check_table(description)?;
+            options.id_type = Some(description.id_type);
             options.apply_defaults(description.into());
             let path_columns =
                 blob_options.references.iter().map(|reference| &*reference.path_column);
@@ -183,6 +203,7 @@ impl Target {
             let id_column = options.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
             match_headers(splits, &[id_column]);
         }
+        options.id_type = options.id_type.or_else(|| options.find_declared_id_type(splits));
         let export = splits.iter().find_map(|split| split.file.export.as_ref());
         let exported_display = export.map(|export| export.display.clone()).unwrap_or_default();
         for Split { file, .. } in splits {
@@ -205,7 +226,12 @@ impl Target {
     fn list_declared_fields(&self) -> Vec<Field> {
         let TableOptions { vector_column, blob_columns, reference_columns, columns, .. } =
             &self.options;
-        let mut fields = vec![Field::new(self.get_id_column(), DataType::Int64, true)];
+        // A write converts the text of a UUID.
+        let id_type = match self.options.id_type.unwrap_or_default() {
+            IdType::Integer => DataType::Int64,
+            IdType::String | IdType::Uuid => DataType::Utf8,
+        };
+        let mut fields = vec![Field::new(self.get_id_column(), id_type, true)];
         let other_names = self.options.other_vector_columns.iter().map(|column| &column.name);
         fields.extend(
             vector_column.iter().chain(other_names).map(|name| create_text_vector_field(name)),
@@ -225,8 +251,9 @@ impl Target {
     pub fn create_inspection(&self, splits: &[Split]) -> Inspection {
         Inspection {
             id_column: self.get_id_column().to_owned(),
+            id_type: self.options.id_type.unwrap_or_default(),
             is_id_required: !splits.iter().any(|split| split.file.is_matrix()),
-            id_advice: if self.has_table() { "" } else { "; see --id-column" },
+            is_new_table: !self.has_table(),
             typed_columns: (self.list_declared_fields().iter().rev())
                 .map(|field| (field.name().clone(), field.data_type().clone()))
                 .collect(),
@@ -319,9 +346,9 @@ impl Target {
             return Ok(schema.clone());
         }
         let ColumnHints { id_column, vector_column, .. } = &assembler.hints;
-        let fields = block_in_place(|| {
-            merge_file_schemas(files, profile, &self.options.columns, assembler)
-        })?;
+        let id_field = self.options.id_type.map(|id_type| id_type.create_field(id_column));
+        let declared = id_field.into_iter().chain(self.options.columns.clone()).collect_vec();
+        let fields = block_in_place(|| merge_file_schemas(files, profile, &declared, assembler))?;
         let first_file = files.first().context("there is no input")?;
         // The files may have been rewritten without a column.
         let mut other_vector_columns = self.options.other_vector_columns.clone();
@@ -362,7 +389,7 @@ impl Target {
             None => {
                 self.create_table(schema).await?;
                 let (description, schema) = load_table(&self.table).await?;
-                self.options.check_table(&(&description).into())?;
+                self.options.check_table(&description)?;
                 (description, schema)
             }
         };

@@ -7,6 +7,7 @@ use clap::{Args, ValueEnum};
 use itertools::{Itertools, chain};
 use serde_json::value::RawValue;
 
+use super::Inspection;
 use super::inference::Members;
 use super::json_types::parse_id;
 use super::null_markers::{MarkerExamples, NullMarkers};
@@ -206,7 +207,7 @@ fn create_number_error(number: &str) -> anyhow::Error {
     )
 }
 
-/// Parses an ID. It is checked at once, because a misread one would be reported as a duplicate.
+/// Parses an integer ID. It is checked at once, because a misread one would be reported as a duplicate.
 pub(super) fn parse_unambiguous_id(text: &str, options: TextOptions) -> Result<i64> {
     check_integer_text(text.trim_matches('"'), &DataType::Int64, options)?;
     parse_id(text)
@@ -219,6 +220,7 @@ pub(super) fn check_rows_not_joined(
     delimiter: u8,
     column_count: usize,
     id_index: usize,
+    inspection: &Inspection,
 ) -> Result<()> {
     for (index, cell) in cells.iter().enumerate().filter(|(_, cell)| cell.contains(['\r', '\n'])) {
         let lines = cell.split(['\r', '\n']).collect_vec();
@@ -227,7 +229,7 @@ pub(super) fn check_rows_not_joined(
             let after = if line_index + 1 == lines.len() { &cells[index + 1..] } else { &[] };
             let inside = line.split(char::from(delimiter));
             let row = chain!(before.iter().copied(), inside, after.iter().copied()).collect_vec();
-            row.len() >= column_count && parse_id(row[id_index]).is_ok()
+            row.len() >= column_count && inspection.is_id(row[id_index])
         };
         ensure!(
             lines.iter().enumerate().filter(is_row).count() < 2,

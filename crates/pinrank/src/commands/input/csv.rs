@@ -11,7 +11,7 @@ use bytes::Bytes;
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use itertools::{Itertools, izip};
 
-use super::ambiguity::{TextOptions, Whitespace, check_rows_not_joined, parse_unambiguous_id};
+use super::ambiguity::{TextOptions, Whitespace, check_rows_not_joined};
 use super::null_markers::{is_null_cell, is_text_type};
 use super::spelling::replace_decimal_comma;
 use super::text::{BYTE_ORDER_MARK, decode_rows, encode_object, locate_error};
@@ -233,12 +233,11 @@ pub(super) fn inspect_rows(
         // Without IDs, joined rows differ in number from their vectors.
         if let Some(index) = id_index {
             if !options.multiline_cells {
-                check_rows_not_joined(&cells, delimiter, header.len(), index)?;
+                check_rows_not_joined(&cells, delimiter, header.len(), index, inspection)?;
             }
-            summary.ids.push(
-                parse_unambiguous_id(cells[index], options)
-                    .with_context(|| format!("column '{}'", inspection.id_column))?,
-            );
+            inspection
+                .parse_id_cell(cells[index], is_quoted[index], options, &mut summary.ids)
+                .with_context(|| format!("column '{}'", inspection.id_column))?;
         }
         for (field, cell, is_quoted) in izip!(header, cells, is_quoted) {
             let column = summary.columns.add_member(field.name())?;

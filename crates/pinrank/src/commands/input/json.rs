@@ -11,7 +11,7 @@ use pinrank_core::MAX_BLOB_BYTES;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 
-use super::ambiguity::{TextOptions, parse_unambiguous_id};
+use super::ambiguity::TextOptions;
 use super::inference::Members;
 use super::text::{BYTE_ORDER_MARK, decode_rows, locate_error};
 use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary};
@@ -146,14 +146,13 @@ fn inspect_object(
         serde_json::from_slice(object.trim_ascii_end()).map_err(describe_syntax_error)?;
     let id_column = &inspection.id_column;
     match members.iter().find(|(name, _)| name == id_column) {
-        Some((_, id)) => summary.ids.push(
-            parse_unambiguous_id(id.get(), options)
-                .with_context(|| format!("column '{id_column}'"))?,
-        ),
+        Some((_, id)) => inspection
+            .parse_id_json(id.get(), options, &mut summary.ids)
+            .with_context(|| format!("column '{id_column}'"))?,
         None => ensure!(
             !inspection.is_id_required,
             "ID column '{id_column}' is missing{}",
-            inspection.id_advice
+            inspection.get_id_advice()
         ),
     }
     for (name, value) in members {

@@ -4,6 +4,7 @@ mod ambiguity;
 mod compression;
 mod contents;
 mod csv;
+mod ids;
 mod inference;
 mod ipc;
 mod json;
@@ -35,11 +36,11 @@ use std::sync::Arc;
 
 use ::parquet::file::reader::Length;
 use anyhow::{Context, Result, ensure};
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use itertools::Itertools;
+use pinrank_core::{IdType, RowIds, RowIdsBuilder};
 use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
@@ -128,9 +129,10 @@ pub struct ColumnHints {
 /// The parameters of the first pass over the rows.
 pub struct Inspection {
     pub id_column: String,
+    pub id_type: IdType,
     pub is_id_required: bool,
-    /// Appended to the error for a missing ID column.
-    pub id_advice: &'static str,
+    /// Whether options can still choose the ID column and its type.
+    pub is_new_table: bool,
     /// The columns whose types need no inference.
     pub typed_columns: HashMap<String, DataType>,
 }
@@ -139,7 +141,7 @@ pub struct Inspection {
 pub struct SplitSummary {
     pub row_count: u64,
     /// The IDs that were not yet passed to the caller.
-    ids: Vec<i64>,
+    ids: RowIdsBuilder,
     /// The columns of JSON and CSV.
     pub columns: ValueStatistics,
 }
@@ -340,7 +342,7 @@ impl Split {
     pub fn inspect_rows(
         &self,
         inspection: &Inspection,
-        visit_ids: impl Fn(Vec<i64>) -> Result<()>,
+        visit_ids: impl Fn(RowIds) -> Result<()>,
     ) -> Result<SplitSummary> {
         let (file, range) = (self.file.open()?, self.range.clone());
         let mut summary = SplitSummary::default();
@@ -375,14 +377,12 @@ impl Split {
                     let array = array?;
                     summary.row_count += array.len() as u64;
                     if id_index.is_some() {
-                        // Invalid IDs become null here, and are reported when their row is converted.
-                        let ids = cast(&array, &DataType::Int64)?;
-                        visit_ids(ids.as_primitive::<Int64Type>().iter().flatten().collect())?;
+                        visit_ids(inspection.convert_ids(&array)?)?;
                     }
                 }
             }
         }
-        visit_ids(std::mem::take(&mut summary.ids)).and(Ok(summary))
+        visit_ids(std::mem::take(&mut summary.ids).finish()).and(Ok(summary))
     }
 }
 
@@ -399,6 +399,11 @@ impl Inspection {
         }
     }
 
+    /// Returns the end of the error for a missing ID column.
+    fn get_id_advice(&self) -> &'static str {
+        if self.is_new_table { "; see --id-column" } else { "" }
+    }
+
     fn find_id_column(&self, fields: &Fields) -> Result<Option<usize>> {
         let index = fields.find(&self.id_column).map(|(index, _)| index);
         ensure!(
@@ -406,7 +411,7 @@ impl Inspection {
             "ID column '{}' is not among the columns ({:.500}){}",
             self.id_column,
             fields.iter().map(|field| field.name()).join(", "),
-            self.id_advice
+            self.get_id_advice()
         );
         Ok(index)
     }

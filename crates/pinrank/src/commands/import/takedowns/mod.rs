@@ -138,11 +138,12 @@ impl BarPlan {
     ) -> Result<Vec<RowId>> {
         let id_type = self.id_type;
         for TakedownInfo { ids, .. } in &mut takedowns {
-            // The table may have another type, in which the rows' IDs have the same text.
-            if ids.get_type() != id_type {
-                let texts = ids.iter().map(RowIdRef::format_text).collect_vec();
-                *ids = RowIds::from_iter(texts.iter().map(String::as_str)).convert_to(id_type)?;
-            }
+            *ids = ids
+                .iter()
+                .filter_map(|id| id.convert_by_text(id_type))
+                .collect_vec()
+                .iter()
+                .collect();
         }
         let ids = takedowns.iter().flat_map(|takedown| takedown.ids.iter().map(RowIdRef::to_id));
         let new_ids = ids.filter(|id| !self.barred_ids.contains(id)).collect_vec();
