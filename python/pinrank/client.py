@@ -175,7 +175,8 @@ def connect(
 
     Args:
         urls: Coordinators as `grpc://HOST:PORT` or `grpc+tls://HOST:PORT`, in a sequence or
-            separated by commas. Calls fail over among them. The default is `PINRANK_URL`.
+            separated by commas. Calls fail over among them. The default is `PINRANK_URL`. For a
+            gRPC proxy, the scheme is `flight` or `flight+tls`.
         token: The access token. The default is `PINRANK_TOKEN`.
         tls_ca: A PEM file of the authorities to trust. The default is `PINRANK_TLS_CA`, or else the
             authorities of the operating system.
@@ -187,7 +188,7 @@ def connect(
     if token is None:
         token = _read_default("token", "PINRANK_TOKEN")
     urls = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else list(urls)
-    uses_tls = any(str(url).startswith("grpc+tls://") for url in urls)
+    uses_tls = any("+tls://" in str(url) for url in urls)
     tls_ca = tls_ca or (uses_tls and os.environ.get("PINRANK_TLS_CA")) or None
     # A reconnection reads the file again, possibly in another working directory.
     tls_ca = tls_ca and Path(tls_ca).absolute()

@@ -36,7 +36,8 @@ impl FrameHeader {
         let mut header = &header[..];
         let call_id = header.get_u64_le();
         let lengths = [header.get_u32_le() as usize, header.get_u32_le() as usize];
-        check_frame_length(lengths[0] + lengths[1], max_bytes).map_err(io::Error::other)?;
+        check_frame_length(lengths[0] + lengths[1], max_bytes)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         Ok(Self { call_id, lengths })
     }
 

@@ -46,7 +46,16 @@ impl Hello {
 pub(crate) async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<Result<Welcome>> {
     stream.write_all(&encode_hello(hello).await?).await?;
     stream.flush().await?;
-    read_welcome(stream).await
+    read_welcome(stream).await.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => create_foreign_peer_error(),
+        _ => error,
+    })
+}
+
+pub(crate) fn create_foreign_peer_error() -> io::Error {
+    io::Error::other(
+        "the peer is no pinrank node; if it is a gRPC proxy, use a flight:// or flight+tls:// URL",
+    )
 }
 
 pub(crate) async fn encode_hello(hello: &Hello) -> io::Result<Vec<u8>> {

@@ -93,9 +93,9 @@ pub struct ReadHeader {
 }
 
 impl ReadHeader {
-    /// Returns whether the whole result continues after `range`.
-    pub fn has_later_rows(&self) -> bool {
-        self.range.end < self.row_counts.iter().sum()
+    /// Returns whether the whole result continues after `range`, unless the read is only a count.
+    pub fn has_next_page(&self) -> bool {
+        !self.range.is_empty() && self.range.end < self.row_counts.iter().sum()
     }
 }
 

@@ -9,11 +9,12 @@ use pinrank_core::{Error, Result};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Stream;
+use crate::handshake::create_foreign_peer_error;
 
 /// The ALPN name of the native protocol.
 pub(crate) const NATIVE_PROTOCOL: &[u8] = b"pinrank";
@@ -52,7 +53,15 @@ impl ClientTls {
             .with_no_client_auth();
         config.alpn_protocols = vec![protocol.to_vec()];
         let connector = TlsConnector::from(Arc::new(config));
-        let stream = connector.connect(name.map_err(io::Error::other)?, socket).await?;
+        let stream = connector.connect(name.map_err(io::Error::other)?, socket).await;
+        let refusal = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+        let stream = stream.map_err(|error| {
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+            match protocol == NATIVE_PROTOCOL && cause == Some(&refusal) {
+                true => create_foreign_peer_error(),
+                false => error,
+            }
+        })?;
         Ok(Stream::Right(Box::new(stream.into())))
     }
 }

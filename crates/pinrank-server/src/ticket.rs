@@ -37,6 +37,16 @@ struct Ticket {
     request: ReadRequest,
 }
 
+/// The request for one page over HTTP.
+#[derive(Serialize)]
+pub(crate) struct PageRequest {
+    #[serde(flatten)]
+    pub open: OpenRead,
+    /// In place of the lease of `open`, if other reads share that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_lease: Option<String>,
+}
+
 /// The only fields that a request with a page token may have.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -89,17 +99,18 @@ pub(crate) fn get_command(descriptor: &FlightDescriptor) -> Result<&Bytes> {
 }
 
 /// Parses the body of an HTTP search: a read request, or a [`NextPageRequest`].
-pub(crate) async fn parse_search_body(json: Bytes) -> Result<OpenRead> {
+pub(crate) async fn parse_search_body(json: Bytes) -> Result<PageRequest> {
     run_computation(json.len() > MAX_INLINE_BYTES, move || {
         let request = IdSyntax::SafeInteger.apply_during(|| parse_client_request(&json))?;
         let Some(token) = &request.page_token else {
-            return refuse_partitions(&request).map(|()| OpenRead::new(request));
+            refuse_partitions(&request)?;
+            return Ok(PageRequest { open: OpenRead::new(request), shared_lease: None });
         };
         let subject = "page_token continues the first page's request unchanged";
         let NextPageRequest { limit, .. } = parse_json(subject, &json)?;
-        let mut open = parse_page_token(token)?;
-        open.request.limit = limit.or(open.request.limit);
-        Ok(open)
+        let mut page = parse_page_token(token)?;
+        page.open.request.limit = limit.or(page.open.request.limit);
+        Ok(page)
     })
     .await
 }
@@ -120,27 +131,28 @@ fn refuse_partitions(request: &ReadRequest) -> Result<()> {
     }
 }
 
-pub(crate) async fn encode_page_token(mut open: OpenRead) -> Result<String> {
-    let vectors = take_encoded_vectors(&mut open.request).await?;
+pub(crate) async fn encode_page_token(mut page: PageRequest) -> Result<String> {
+    let vectors = take_encoded_vectors(&mut page.open.request).await?;
     let mut token = vectors.map_or_else(String::new, |vectors| vectors + VECTOR_SEPARATOR);
-    let json = serde_json::to_vec(&open).map_err(Error::internal)?;
+    let json = serde_json::to_vec(&page).map_err(Error::internal)?;
     BASE64_URL_SAFE_NO_PAD.encode_string(json, &mut token);
     check_ticket_size("the request for the next page", token.len() + TOKEN_ENVELOPE_BYTES)?;
     Ok(token)
 }
 
-/// A page token is the request for the next page. It needs no signature, because its holder could
-/// send that request, and renew its lease, without it.
-fn parse_page_token(token: &str) -> Result<OpenRead> {
+/// A page token is the request for the next page. Only a shared lease needs a signature, because the
+/// holder could send any other such request, and renew its lease, without the token.
+fn parse_page_token(token: &str) -> Result<PageRequest> {
     let (vectors, request) = token.rsplit_once(VECTOR_SEPARATOR).unzip();
     let json = BASE64_URL_SAFE_NO_PAD
         .decode(request.unwrap_or(token))
         .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
-    let mut open: OpenRead = parse_json("page_token", &json)?;
+    let (mut open, shared_lease): (OpenRead, _) =
+        parse_json_with_field("page_token", &json, MAX_REQUEST_BYTES, "shared_lease")?;
     if let Some(vectors) = vectors {
         open.request.vectors = Some(decode_vectors("page_token", vectors)?);
     }
-    Ok(open)
+    Ok(PageRequest { open, shared_lease })
 }
 
 /// Refuses to hand out a request of `byte_count` bytes that the server would not accept.

@@ -33,7 +33,7 @@ pub use blocklist::{
 };
 pub use commit::{
     LocalRowSource, PatchedTable, Preloader, Readiness, RowAddress, RowCondition, RowSource,
-    TableWriter, WriterContext,
+    TableWriter, WriteMode, WriterContext,
 };
 pub use dropped_blobs::{DroppedBlobEdit, DroppedBlobIndex};
 pub use history::parse_cursor_version;

@@ -5,7 +5,6 @@ import base64
 import pyarrow as pa
 import pytest
 import requests
-from openapi_spec_validator import validate
 
 from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_photos, get_ids
 from support.oracle import search_rows
@@ -175,12 +174,3 @@ def test_operational_endpoints_need_no_token(table, search_table, send_request):
     assert send_request("GET", "/readyz", token="none").status_code == 200
     metrics = send_request("GET", "/metrics", token="none").text
     assert 'pinrank_read_phase_seconds_count{phase="rank"}' in metrics
-
-
-def test_openapi_document_is_valid_and_its_actions_exist(send_request):
-    document = send_request("GET", "/v1/openapi.json").json()
-    validate(document)
-    [parameter] = document["paths"]["/v1/actions/{action}"]["post"]["parameters"]
-    for action in parameter["schema"]["enum"]:
-        response = send_request("POST", f"/v1/actions/{action}", json={"unknown": 1})
-        assert "unknown field" in response.json()["message"]

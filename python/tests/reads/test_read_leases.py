@@ -1,5 +1,6 @@
 """A read's lease lasts until the client can have its last row, and an abandoned read has none."""
 
+import base64
 import json
 
 import numpy as np
@@ -7,8 +8,8 @@ import pyarrow as pa
 import requests
 from pyarrow import flight
 
-from support.cluster import wait_until
-from support.data import QUERIES, create_rows, create_table, generate_vectors
+from support.cluster import Cluster, wait_until
+from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_vectors
 from support.flight import StockClient, expect_error
 from support.http import post_search
 
@@ -94,3 +95,51 @@ def test_truncated_tickets_and_page_tokens_are_refused(cluster, client, stock_cl
     for length in range(len(token)):
         assert post_search(cluster, table_name, page_token=token[:length]).status_code == 400
     assert post_search(cluster, table_name, page_token=token).json()["row_counts"] == [3, 3, 3]
+
+
+def test_count_has_no_next_page_and_no_lease(cluster, table):
+    page = post_search(cluster, table.name, scan=True, where="id < 7", limit=0).json()
+    assert (page["row_counts"], "next_page_token" in page) == ([7], False)
+    assert table.list_leases() == []
+
+
+def test_pages_share_a_lease_that_no_token_reveals(cluster, client, table):
+    reader = client.create_token("read")["token"]
+    pages = [
+        post_search(cluster, table.name, reader, scan=True, limit=60).json() for _ in range(20)
+    ]
+    [lease] = table.list_leases()
+    token = pages[0]["next_page_token"]
+    request = json.loads(base64.urlsafe_b64decode(token + "=="))
+    assert lease["lease"] not in json.dumps(request)
+    assert bytes.fromhex(lease["lease"]) not in base64.urlsafe_b64decode(
+        request["shared_lease"] + "=="
+    )
+    request["request"]["table"] = "other"
+    forged_token = base64.urlsafe_b64encode(json.dumps(request).encode()).decode().rstrip("=")
+    assert "signature" in post_search(cluster, "other", page_token=forged_token).json()["message"]
+
+    # Neither a later takedown nor another reader's last page ends the lease.
+    table.take_down([99])
+    table.set_retention(versions=1, seconds=0)
+    table.compact(purge=True)
+    table.collect_garbage()
+    for page in pages[:3]:
+        rest = post_search(cluster, table.name, reader, page_token=page["next_page_token"]).json()
+        assert sorted(int(row["id"]) for row in page["rows"] + rest["rows"]) == list(range(100))
+    assert len(table.list_leases()) == 1
+
+
+def test_pages_under_a_shared_lease_end_at_the_maximum_lease_age(tmp_path):
+    with Cluster(tmp_path / "cluster", "--max-lease-age-seconds=5", node_count=1) as cluster:
+        client = cluster.connect_client()
+        create_table(client, "photos", PHOTOS)
+        reader = client.create_token("read")["token"]
+        admin_page, page = (
+            post_search(cluster, "photos", token, scan=True, limit=1).json()
+            for token in (None, reader)
+        )
+        page = post_search(cluster, "photos", reader, page_token=page["next_page_token"]).json()
+        next_page = {"page_token": page["next_page_token"]}
+        wait_until(lambda: post_search(cluster, "photos", reader, **next_page).status_code == 410)
+        assert post_search(cluster, "photos", page_token=admin_page["next_page_token"]).ok

@@ -21,7 +21,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_rpc::plan::{OpenRead, PlanBlock, PlanService, ReadHeader};
@@ -132,10 +132,7 @@ impl ResultStream {
                 }
             }
         };
-        let (header, block, schema) = tokio::select! {
-            outcome = opening => outcome?,
-            error = deadline.wait_for_expiry() => return Err(error),
-        };
+        let (header, block, schema) = deadline.run_until_expiry(opening).await?;
         let urgent_error = Arc::<SetOnce<Error>>::default();
         let batches = if let Some(state) = header.session {
             let session = Session::new(service, request, header.clone(), state, recorder.clone());
@@ -159,6 +156,23 @@ impl ResultStream {
             ));
         };
         Ok(Self { header, schema, recorder, batches, deadline, urgent_error })
+    }
+
+    /// Starts a read whose rows a coordinator assembles. `opening` gives its header, schema and batches.
+    pub(crate) async fn open_assembled(
+        opening: impl Future<
+            Output = Result<(ReadHeader, SchemaRef, BoxStream<'static, Result<RecordBatch>>)>,
+        >,
+        timeout_ms: Option<u64>,
+    ) -> Result<Self> {
+        let deadline = Deadline { start_time: Instant::now(), timeout_ms };
+        let (header, schema, batches) = deadline.run_until_expiry(opening).await?;
+        let batches = stream::try_unfold(batches, move |mut batches| async move {
+            let batch = deadline.run_until_expiry(batches.try_next()).await?;
+            Ok(batch.map(|batch| (batch, batches)))
+        });
+        let (recorder, urgent_error) = Default::default();
+        Ok(Self { header, schema, recorder, batches: batches.boxed(), deadline, urgent_error })
     }
 
     /// Returns once the stream's deadline has passed or its lease or token has ended, even if the
@@ -230,6 +244,13 @@ struct Deadline {
 }
 
 impl Deadline {
+    async fn run_until_expiry<T>(self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            outcome = future => outcome,
+            error = self.wait_for_expiry() => Err(error),
+        }
+    }
+
     async fn wait_for_expiry(self) -> Error {
         let Some(timeout_ms) = self.timeout_ms else { return std::future::pending().await };
         sleep(Duration::from_millis(timeout_ms).saturating_sub(self.start_time.elapsed())).await;

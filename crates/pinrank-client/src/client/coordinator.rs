@@ -1,5 +1,6 @@
 //! The connections to one coordinator, and its health.
 
+use std::future::pending;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub(super) enum Health {
 
 pub(super) struct Coordinator {
     pub address: String,
+    /// Whether it gets no native call. It may be a proxy, which knows the health of its own upstreams.
+    pub is_flight_only: bool,
     pub rpc_client: RpcClient,
     /// The number of attempts that wait for it.
     pub pending_count: AtomicUsize,
@@ -51,6 +54,7 @@ impl Coordinator {
         let endpoint =
             Endpoint::from_shared(format!("http://{address}")).map_err(Error::invalid_argument)?;
         Ok(Self {
+            is_flight_only: false,
             ping_client,
             pending_count: AtomicUsize::new(0),
             address,
@@ -62,14 +66,20 @@ impl Coordinator {
         })
     }
 
+    pub fn with_scheme(self, scheme: UrlScheme) -> Self {
+        Self { is_flight_only: scheme.is_flight_only, ..self }
+    }
+
     /// Returns the connections to the node at `address`, with the same token and TLS settings.
     pub fn create_peer(&self, address: String) -> Result<Self> {
         Self::new(address, self.rpc_client.clone(), self.ping_client.clone())
     }
 
     pub fn keep_connected(&self) {
-        self.rpc_client.keep_connected(&self.address);
-        self.ping_client.keep_connected(&self.address);
+        if !self.is_flight_only {
+            self.rpc_client.keep_connected(&self.address);
+            self.ping_client.keep_connected(&self.address);
+        }
     }
 
     pub fn get_health(&self) -> Health {
@@ -89,7 +99,9 @@ impl Coordinator {
 
     pub fn record_failure(&self) {
         *self.avoided_until.lock() = Instant::now() + AVOIDANCE_DURATION;
-        self.rpc_client.mark_suspect(&self.address);
+        if !self.is_flight_only {
+            self.rpc_client.mark_suspect(&self.address);
+        }
     }
 
     pub fn record_answer(&self) {
@@ -136,6 +148,9 @@ impl Coordinator {
     /// Returns when a ping is late or reports a fault. New calls then avoid the coordinator until it
     /// is responsive.
     pub async fn wait_until_late(&self) {
+        if self.is_flight_only {
+            return pending().await;
+        }
         self.ping_client.wait_for_peer_state(&self.address, PeerState::Degraded).await;
         self.rpc_client.mark_suspect(&self.address);
     }
@@ -161,6 +176,9 @@ impl Coordinator {
     /// Returns when the coordinator misses a ping. This bounds a call without limiting how long a
     /// responsive coordinator may work on it.
     pub async fn wait_for_silence(&self) -> Error {
+        if self.is_flight_only {
+            return pending().await;
+        }
         let error = self.ping_client.wait_for_failed_ping(&self.address).await;
         self.discard_channel();
         error
@@ -183,21 +201,30 @@ impl Drop for PendingCall<'_> {
     }
 }
 
-/// Returns the `host:port` of a coordinator's URL, and whether it uses TLS.
-pub(super) fn parse_url(url: &str) -> Result<(String, bool)> {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct UrlScheme {
+    pub uses_tls: bool,
+    pub is_flight_only: bool,
+}
+
+/// Returns the `host:port` and the scheme of a coordinator's URL.
+pub(super) fn parse_url(url: &str) -> Result<(String, UrlScheme)> {
     let parse_parts = || {
         let uri: Uri = url.trim().parse().ok()?;
-        let uses_tls = match uri.scheme_str()? {
-            "grpc" | "grpc+tcp" => false,
-            "grpc+tls" => true,
+        let (uses_tls, is_flight_only) = match uri.scheme_str()? {
+            "grpc" | "grpc+tcp" => (false, false),
+            "grpc+tls" => (true, false),
+            "flight" => (false, true),
+            "flight+tls" => (true, true),
             _ => return None,
         };
         let host = uri.host().filter(|host| !host.is_empty() && uri.path() == "/")?;
-        Some((format!("{host}:{}", uri.port()?), uses_tls))
+        Some((format!("{host}:{}", uri.port()?), UrlScheme { uses_tls, is_flight_only }))
     };
     parse_parts().ok_or_else(|| {
         Error::invalid_argument(format!(
-            "URL '{url:.200}' is not grpc://HOST:PORT or grpc+tls://HOST:PORT"
+            "URL '{url:.200}' is not grpc://HOST:PORT or grpc+tls://HOST:PORT; for a proxy, the \
+             scheme is flight or flight+tls"
         ))
     })
 }
@@ -208,8 +235,14 @@ mod tests {
 
     #[test]
     fn url_needs_a_known_scheme_a_host_and_a_port() {
-        assert_eq!(parse_url("grpc://host-a:7400"), Ok(("host-a:7400".into(), false)));
-        assert_eq!(parse_url("grpc+tls://[::1]:7400/"), Ok(("[::1]:7400".into(), true)));
+        for (url, address, uses_tls, is_flight_only) in [
+            ("grpc://host-a:7400", "host-a:7400", false, false),
+            ("grpc+tls://[::1]:7400/", "[::1]:7400", true, false),
+            ("flight+tls://proxy:443", "proxy:443", true, true),
+        ] {
+            let scheme = UrlScheme { uses_tls, is_flight_only };
+            assert_eq!(parse_url(url), Ok((address.into(), scheme)));
+        }
         for url in
             ["", "host:7400", "http://host:7400", "grpc://host", "grpc://:1", "grpc://host:1/path"]
         {

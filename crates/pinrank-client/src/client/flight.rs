@@ -8,8 +8,8 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
 use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{
-    Action, Delete, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, TakeDown,
-    Update, generate_request_id, get_retry_safety,
+    Action, CreateEmptyTable, Delete, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease,
+    RetrySafety, TakeDown, Update, generate_request_id, get_retry_safety,
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::{PROGRESS_HEADER, convert_from_status};
@@ -62,6 +62,7 @@ impl Client {
         }
         let first_node = match kind {
             CallKind::Idempotent => None,
+            _ if name == CreateEmptyTable::NAME => None,
             _ => self.add_table_id(&mut body, None).await?,
         };
         self.send_action(name, kind, &body, first_node).await
@@ -152,18 +153,20 @@ impl Client {
         &self,
         preferred: Option<&Arc<Coordinator>>,
     ) -> Result<Arc<Coordinator>> {
-        let kind = CallKind::Idempotent;
         let attempt = |coordinator: Arc<Coordinator>| async move {
-            let mut flight =
-                create_flight_client(coordinator.get_channel(self.settings.1.retry_timeout));
-            let call = async {
-                let response = flight.list_actions(self.create_request(Empty {})).await?;
-                response.into_inner().trailers().await
-            };
-            call.await.map_err(|status| convert_failure(status, &coordinator, kind))?;
-            Ok(coordinator)
+            self.send_flight_ping(&coordinator).await.map(|()| coordinator)
         };
-        self.coordinators.call_any(kind, preferred, attempt).await
+        self.coordinators.call_any(CallKind::Idempotent, preferred, attempt).await
+    }
+
+    pub(super) async fn send_flight_ping(&self, coordinator: &Coordinator) -> Result<()> {
+        let mut flight =
+            create_flight_client(coordinator.get_channel(self.settings.1.retry_timeout));
+        let call = async {
+            let response = flight.list_actions(self.create_request(Empty {})).await?;
+            response.into_inner().trailers().await.map(drop)
+        };
+        call.await.map_err(|status| convert_failure(status, coordinator, CallKind::Idempotent))
     }
 
     pub(super) fn create_request<T>(&self, message: T) -> tonic::Request<T> {

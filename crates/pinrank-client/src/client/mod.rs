@@ -1,4 +1,5 @@
-//! The connection to a cluster. Writes and actions use Flight; reads use the native protocol.
+//! The connection to a cluster. Writes and actions use Flight; reads use the native protocol,
+//! unless the URLs are those of a proxy.
 
 mod abandonment;
 mod balancer;
@@ -6,6 +7,8 @@ mod changes;
 mod coordinator;
 mod failover;
 mod flight;
+mod flight_read;
+mod flight_stream;
 mod load_target;
 mod remote_plan;
 mod table_ids;
@@ -18,6 +21,7 @@ use futures::future::select_ok;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{ClientTls, RpcClient};
+use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 
 pub use self::changes::ChangeStream;
@@ -71,16 +75,18 @@ pub struct Client {
     fetcher: BlobFetcher,
     authorization: AsciiMetadataValue,
     stream_options: StreamOptions,
+    is_flight_only: bool,
     /// The arguments of [`Client::connect`].
     settings: Arc<(Vec<String>, ClientOptions)>,
 }
 
 impl Client {
-    /// Connects to the coordinators at `urls`, which are all `grpc://HOST:PORT` or all
-    /// `grpc+tls://HOST:PORT`. Succeeds once one of them accepts the token.
+    /// Connects to the coordinators at `urls`, which have one scheme: `grpc://HOST:PORT` or
+    /// `grpc+tls://HOST:PORT`, or `flight` and `flight+tls` to make only Flight calls, which pass a gRPC
+    /// proxy. Succeeds once one of them accepts the token.
     pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
         let (client, coordinators) = Self::create_connections(urls, options)?;
-        ping_any(&coordinators).await?;
+        client.ping_any(&coordinators).await?;
         Ok(client)
     }
 
@@ -96,20 +102,22 @@ impl Client {
     ) -> Result<(Self, Vec<Arc<Coordinator>>)> {
         let settings =
             Arc::new((urls.iter().map(|url| url.as_ref().to_owned()).collect(), options.clone()));
-        let (addresses, tls_flags): (Vec<_>, Vec<_>) =
+        let (addresses, schemes): (Vec<_>, Vec<_>) =
             urls.iter().map(|url| parse_url(url.as_ref())).collect::<Result<_>>()?;
-        let tls = match (tls_flags.contains(&false), tls_flags.contains(&true)) {
-            (false, false) => return Err(Error::invalid_argument("at least one URL is required")),
-            (true, true) => {
-                return Err(Error::invalid_argument("the URLs mix grpc:// and grpc+tls://"));
-            }
-            (true, false) if options.tls.is_some() => {
+        let Some(&scheme) = schemes.first() else {
+            return Err(Error::invalid_argument("at least one URL is required"));
+        };
+        if schemes.iter().any(|&other| other != scheme) {
+            return Err(Error::invalid_argument("the URLs mix schemes, such as grpc and grpc+tls"));
+        }
+        let tls = match scheme.uses_tls {
+            false if options.tls.is_some() => {
                 return Err(Error::invalid_argument(
-                    "a TLS authority is given, but grpc:// URLs use no TLS; use grpc+tls://",
+                    "a TLS authority is given, but the URLs use no TLS; use grpc+tls:// or flight+tls://",
                 ));
             }
-            (true, false) => None,
-            (false, true) => Some(options.tls.map_or_else(|| ClientTls::load(None), Ok)?),
+            false => None,
+            true => Some(options.tls.map_or_else(|| ClientTls::load(None), Ok)?),
         };
         let token = options.token.trim();
         let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {token}"))
@@ -119,7 +127,8 @@ impl Client {
         let [rpc_client, ping_client] =
             [(); 2].map(|()| RpcClient::new(token.to_owned(), tls.clone()));
         let create_coordinator = |address| {
-            Coordinator::new(address, rpc_client.clone(), ping_client.clone()).map(Arc::new)
+            let coordinator = Coordinator::new(address, rpc_client.clone(), ping_client.clone())?;
+            Ok(Arc::new(coordinator.with_scheme(scheme)))
         };
         let coordinators =
             addresses.into_iter().map(create_coordinator).collect::<Result<Vec<_>>>()?;
@@ -133,6 +142,7 @@ impl Client {
             fetcher: BlobFetcher::new(rpc_client, options.zone.clone()),
             authorization,
             stream_options: options.stream,
+            is_flight_only: scheme.is_flight_only,
             settings,
         };
         Ok((client, coordinators))
@@ -149,12 +159,36 @@ impl Client {
         Self { stream_options, ..self.clone() }
     }
 
-    /// Starts a search, a lookup or a scan. Blobs come directly from the fetch workers.
+    /// Starts a search, a lookup or a scan. Blobs come directly from the fetch workers, except with
+    /// `flight` URLs.
     pub async fn read_rows(&self, request: ReadRequest) -> Result<ResultStream> {
+        if self.is_flight_only {
+            return Box::pin(self.read_flight_rows(request)).await;
+        }
         let service = Arc::new(RemotePlanService::new(self.clone()));
         let (fetcher, options) = (self.fetcher.clone(), self.stream_options);
         let open_timeout = options.progress_timeout.max(self.settings.1.retry_timeout);
         ResultStream::open_with_timeout(service, fetcher, request, options, open_timeout).await
+    }
+
+    /// Returns the first answer of any coordinator, which may be a refusal of the token.
+    async fn ping_any(&self, coordinators: &[Arc<Coordinator>]) -> Result<()> {
+        let mut pings = Vec::new();
+        for coordinator in coordinators {
+            pings.push(Box::pin(async {
+                let outcome = match self.is_flight_only {
+                    true => timeout(CONNECT_TIMEOUT, self.send_flight_ping(coordinator))
+                        .await
+                        .unwrap_or_else(|elapsed| Err(Error::unavailable(elapsed))),
+                    false => coordinator.send_ping(CONNECT_TIMEOUT).await,
+                };
+                match outcome {
+                    Err(error) if error.is_retryable() => Err(error),
+                    answer => Ok(answer),
+                }
+            }));
+        }
+        select_ok(pings).await?.0
     }
 }
 
@@ -162,18 +196,4 @@ impl std::fmt::Debug for Client {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("Client").finish_non_exhaustive()
     }
-}
-
-/// Returns the first answer of any coordinator, which may be a refusal of the token.
-async fn ping_any(coordinators: &[Arc<Coordinator>]) -> Result<()> {
-    let mut pings = Vec::new();
-    for coordinator in coordinators {
-        pings.push(Box::pin(async {
-            match coordinator.send_ping(CONNECT_TIMEOUT).await {
-                Err(error) if error.is_retryable() => Err(error),
-                answer => Ok(answer),
-            }
-        }));
-    }
-    select_ok(pings).await?.0
 }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pinrank_core::api::{Action, DescribeTable, TableDescription};
 use pinrank_core::{ErrorCode, Result, TableId};
 use pinrank_rpc::load::ResolveTable;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Client;
 use super::coordinator::Coordinator;
@@ -85,13 +86,20 @@ impl Client {
         table: &str,
         worker: Option<&Arc<Coordinator>>,
     ) -> Result<(TableId, Arc<Coordinator>)> {
-        let request = &ResolveTable { table: table.to_owned() };
-        let attempt = |node: Arc<Coordinator>| async move {
-            Ok((node.rpc_client.call(&node.address, request, RESOLVE_TIMEOUT).await?, node))
+        let (table_id, node) = if self.is_flight_only {
+            let (body, kind) = (json!({"table": table}), CallKind::Idempotent);
+            let description: TableDescription =
+                self.send_action(DescribeTable::NAME, kind, &body, None).await?;
+            (description.table_id, self.coordinators.choose_coordinator().clone())
+        } else {
+            let request = &ResolveTable { table: table.to_owned() };
+            let attempt = |node: Arc<Coordinator>| async move {
+                Ok((node.rpc_client.call(&node.address, request, RESOLVE_TIMEOUT).await?, node))
+            };
+            let with_worker = worker.map(|worker| self.coordinators.add_worker(worker.clone()));
+            let nodes = with_worker.as_ref().unwrap_or(&self.coordinators);
+            nodes.call_any(CallKind::Idempotent, worker, attempt).await?
         };
-        let with_worker = worker.map(|worker| self.coordinators.add_worker(worker.clone()));
-        let nodes = with_worker.as_ref().unwrap_or(&self.coordinators);
-        let (table_id, node) = nodes.call_any(CallKind::Idempotent, worker, attempt).await?;
         let mut known_ids = self.known_table_ids.0.lock();
         if known_ids.len() >= MAX_KNOWN_TABLE_COUNT {
             known_ids.clear();

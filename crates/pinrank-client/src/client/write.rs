@@ -133,7 +133,8 @@ impl Client {
             request_id.get_or_insert_with(generate_request_id);
         }
         data.buffer_prefix().await?;
-        let mut first_node = if data.is_direct() { self.choose_load_target().await } else { None };
+        let is_direct = data.is_direct() && !self.is_flight_only;
+        let mut first_node = if is_direct { self.choose_load_target().await } else { None };
         let mut body = serde_json::to_value(&command).map_err(Error::invalid_argument)?;
         match command {
             WriteCommand::Create(_) => body["call_id"] = CommitId::generate().to_string().into(),

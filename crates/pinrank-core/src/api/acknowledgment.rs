@@ -1,5 +1,6 @@
 //! The result of a write.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::id_lists::{
@@ -8,8 +9,9 @@ use super::id_lists::{
 use crate::RowIds;
 
 /// Confirms that a write is durable and visible.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self")]
+#[schemars(rename = "Acknowledgment", transform = super::json_schema::add_id_type_property)]
 pub struct Acknowledgment {
     /// The first version that includes the write.
     pub version: u64,
@@ -48,8 +50,9 @@ fn is_zero(count: &u64) -> bool {
 }
 
 /// Barred IDs that one takedown barred.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self")]
+#[schemars(rename = "TakedownInfo", transform = super::json_schema::add_id_type_property)]
 pub struct TakedownInfo {
     /// The first version that bars them.
     pub version: u64,
@@ -63,7 +66,7 @@ pub struct TakedownInfo {
 add_id_type!(TakedownInfo: ids);
 
 /// The result of `list_takedowns`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TakedownList {
     /// The number of barred IDs that the request selects, in all pages together.
     pub id_count: u64,

@@ -1,6 +1,7 @@
 //! The bodies of Flight actions and of `DoPut`.
 
 use chrono::{DateTime, Utc};
+use schemars::{JsonSchema, SchemaGenerator};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -17,11 +18,12 @@ use super::id_lists::{deserialize_ids, deserialize_write_ids};
 use super::import::{
     ImportChunkList, ImportDescription, ImportHash, ImportRun, ImportState, WriteChunk,
 };
+use super::json_schema::ActionSchema;
 use super::lineage::{DroppedTableList, Lineage, RelatedTableList};
 use super::lost_rows::{DiscardedRows, LostRowList};
 use super::results::*;
 use super::upgrade::UpgradeStatus;
-use crate::{Error, LeaseId, Metric, NodeId, Result, RowIds, TableId, TokenId};
+use crate::{Error, IdType, LeaseId, Metric, NodeId, Result, RowIds, TableId, TokenId};
 
 /// The record of a request ID with this prefix lasts until an hour after [`ReleaseImportRecords`].
 pub const IMPORT_REQUEST_ID_PREFIX: &str = "pinrank-import/";
@@ -37,7 +39,9 @@ pub fn generate_request_id() -> String {
 }
 
 /// What a token may do. Each role includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     /// Reads snapshots and holds leases.
@@ -95,7 +99,7 @@ macro_rules! define_actions {
     ($(#[doc = $doc:literal] $name:literal, $role:ident, $safety:ident: $body:ident { $($fields:tt)* } -> $output:ty;)*) => {
         $(
             #[doc = $doc]
-            #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+            #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
             #[serde(deny_unknown_fields)]
             pub struct $body { $($fields)* }
 
@@ -109,6 +113,17 @@ macro_rules! define_actions {
 
         /// The name and description of every action.
         pub const ACTIONS: &[(&str, &str)] = &[$(($name, $doc.trim_ascii()),)*];
+
+        /// Describes every action. `generator` gains the schemas to which they refer.
+        pub fn list_action_schemas(generator: &mut SchemaGenerator) -> Vec<ActionSchema> {
+            vec![$(ActionSchema {
+                name: $name,
+                description: $doc.trim_ascii(),
+                role: Role::$role,
+                body: $body::json_schema(generator),
+                result: generator.subschema_for::<$output>(),
+            },)*]
+        }
 
         /// Returns [`Action::RETRY_SAFETY`] by name. An unknown action is never repeated.
         pub fn get_retry_safety(name: &str) -> RetrySafety {
@@ -168,6 +183,55 @@ define_actions! {
         /// Counts the rows and changes nothing.
         #[serde(default)]
         pub dry_run: bool,
+    } -> Acknowledgment;
+
+    /// Creates a table without rows.
+    "create_table", Write, Deduplicated: CreateEmptyTable {
+        /// The table's name.
+        pub table: String,
+        /// The ID column. The default is `id`.
+        pub id_column: Option<String>,
+        /// The type of the IDs.
+        #[serde(default)]
+        pub id_type: IdType,
+        /// The default vector column.
+        pub vector_column: String,
+        /// Its vector length.
+        pub dimension: usize,
+        /// Its similarity measure.
+        #[serde(default)]
+        pub metric: Metric,
+        /// Further vector columns. They are nullable, as are all of the following.
+        #[serde(default)]
+        pub other_vector_columns: Vec<VectorColumnDefinition>,
+        /// The narrow columns.
+        #[serde(default)]
+        pub columns: Vec<ColumnDefinition>,
+        /// The names of the blob columns.
+        #[serde(default)]
+        pub blob_columns: Vec<String>,
+        /// The names of the columns that refer to objects outside the cluster.
+        #[serde(default)]
+        pub reference_columns: Vec<String>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+    } -> Acknowledgment;
+
+    /// Inserts rows, replacing those with equal IDs.
+    "upsert", Write, Deduplicated: Upsert {
+        /// The table's name.
+        pub table: String,
+        /// Maps from column names to values. All have the same columns.
+        #[serde(deserialize_with = "deserialize_rows")]
+        pub rows: Vec<Map<String, Value>>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
     } -> Acknowledgment;
 
     /// Sets columns to different values in each row, and reports the absent IDs.

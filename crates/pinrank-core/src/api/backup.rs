@@ -1,12 +1,13 @@
 //! The results of the actions on backups.
 
 use chrono::{DateTime, Utc};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::TableId;
 
 /// One complete backup.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct BackupInfo {
     /// Its ID, which starts with its time.
     pub backup_id: String,
@@ -27,7 +28,7 @@ pub struct BackupInfo {
 }
 
 /// The result of `create_backup`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CreatedBackup {
     /// The backup.
     #[serde(flatten)]
@@ -43,14 +44,14 @@ pub struct CreatedBackup {
 }
 
 /// The result of `list_backups`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct BackupList {
     /// Newest first.
     pub backups: Vec<BackupInfo>,
 }
 
 /// The result of `restore_backup`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RestoredBackup {
     /// The backup.
     pub backup_id: String,
@@ -71,7 +72,7 @@ pub struct RestoredBackup {
 }
 
 /// The result of `prune_backups`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PrunedBackups {
     /// The backups that the call deleted.
     pub deleted_backup_ids: Vec<String>,

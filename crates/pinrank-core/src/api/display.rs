@@ -1,6 +1,7 @@
 //! The columns that a table declares for the web page.
 
 use arrow::datatypes::DataType;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -13,7 +14,7 @@ const MAX_USABLE_VALUE_COUNT: usize = 100;
 const MAX_USABLE_VALUE_BYTES: usize = 1024;
 
 /// What the web page shows of a row. The catalog stores this struct.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct TableDisplay {
     /// The text column that a card shows, and in which the page searches for words.

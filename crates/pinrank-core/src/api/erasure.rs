@@ -1,13 +1,14 @@
 //! The status of an erasure.
 
 use chrono::{DateTime, Utc};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::TableId;
 
 /// What an erasure is doing. It passes through the states in this order, but a restore of an older
 /// version returns it from `Expiring` to `Purging`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum ErasureState {
     /// The files that hold deleted rows are being rewritten.
@@ -21,7 +22,7 @@ pub enum ErasureState {
 }
 
 /// An erasure. The catalog stores this struct, so a change needs a new format version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErasureStatus {
     /// Identifies it among the erasures of tables with this name.
     pub erasure_id: String,
@@ -50,7 +51,7 @@ pub struct ErasureStatus {
 }
 
 /// The result of `list_erasures`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErasureList {
     /// The unfinished erasures and then the finished ones, each newest first.
     pub erasures: Vec<ErasureStatus>,

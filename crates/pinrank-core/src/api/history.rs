@@ -1,6 +1,7 @@
 //! The history and the change feed.
 
 use chrono::{DateTime, Utc};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::deserialize_columns;
@@ -14,7 +15,9 @@ pub const MAX_HISTORY_IDS: usize = 10_000;
 pub const CURSOR_COLUMN: &str = "_cursor";
 
 /// What a write did to one ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeType {
     /// It added a row.
@@ -43,8 +46,9 @@ impl ChangeType {
 }
 
 /// One committed write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self")]
+#[schemars(rename = "WriteInfo", transform = super::json_schema::add_id_type_property)]
 pub struct WriteInfo {
     /// The version that it created.
     pub version: u64,
@@ -66,7 +70,7 @@ pub struct WriteInfo {
 add_id_type!(WriteInfo: ids);
 
 /// The result of `list_history`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct HistoryPage {
     /// The table's ID.
     pub table_id: TableId,
@@ -80,8 +84,9 @@ pub struct HistoryPage {
 }
 
 /// IDs that one write changed in the same way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self")]
+#[schemars(rename = "ChangeGroup", transform = super::json_schema::add_id_type_property)]
 pub struct ChangeGroup {
     /// The version that the write created.
     pub version: u64,
@@ -95,7 +100,7 @@ pub struct ChangeGroup {
 add_id_type!(ChangeGroup: ids);
 
 /// The result of `list_changes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ChangePage {
     /// The table's ID.
     pub table_id: TableId,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::TableId;
@@ -17,7 +18,9 @@ define_id!(
 );
 
 /// A sequence of rows, such as a file, as one import reads it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct ImportSource {
     /// Identifies the rows, wherever they are read from.
@@ -29,7 +32,7 @@ pub struct ImportSource {
 }
 
 /// One attempt to complete an import. Only the latest run of an import can commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportRun {
     /// The hash of the contents of all sources.
@@ -65,7 +68,7 @@ pub struct WriteChunk {
 }
 
 /// Committed chunks of one source. The three lists have one item for each chunk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CommittedChunks {
     /// The import that committed them.
     pub import_id: ImportHash,
@@ -88,7 +91,7 @@ impl CommittedChunks {
 }
 
 /// The result of `list_import_chunks`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportChunkList {
     /// A chunk can be listed twice.
     pub chunks: Vec<CommittedChunks>,
@@ -97,7 +100,7 @@ pub struct ImportChunkList {
 }
 
 /// The end of an import, after which the catalog lacks its chunks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportCompletion {
     /// The run that ended it.
     pub run: ImportRun,
@@ -108,7 +111,7 @@ pub struct ImportCompletion {
 }
 
 /// What the catalog stores of an import besides its chunks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportState {
     /// The latest run, if the import is unfinished.
     pub run_id: Option<ImportRunId>,
@@ -117,7 +120,7 @@ pub struct ImportState {
 }
 
 /// The result of `describe_import`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportDescription {
     /// What `begin_import` compares.
     pub state: ImportState,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::TableId;
@@ -11,7 +12,7 @@ use crate::TableId;
 pub type SourceVersions = BTreeMap<TableId, u64>;
 
 /// What the imports of exports have recorded about a table.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Lineage {
     /// The exported tables, their own sources, and the tables whose takedowns the imports applied.
     pub sources: SourceVersions,
@@ -20,7 +21,7 @@ pub struct Lineage {
 }
 
 /// Takedowns of a dropped table that cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TakedownGap {
     /// Those through this version may be missing. `None` stands for all versions.
     pub last_version: Option<u64>,
@@ -29,7 +30,7 @@ pub struct TakedownGap {
 }
 
 /// A table whose takedowns apply to the import of an export.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RelatedTable {
     /// The name that it has or had.
     pub table: String,
@@ -57,14 +58,14 @@ impl RelatedTable {
 }
 
 /// The result of `list_related_tables`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RelatedTableList {
     /// Ordered by ID.
     pub tables: Vec<RelatedTable>,
 }
 
 /// A dropped table whose takedowns are kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DroppedTable {
     /// The name that it had.
     pub table: String,
@@ -79,7 +80,7 @@ pub struct DroppedTable {
 }
 
 /// The result of `list_dropped_tables`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DroppedTableList {
     /// Newest first.
     pub tables: Vec<DroppedTable>,

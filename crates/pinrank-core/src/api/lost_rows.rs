@@ -1,13 +1,15 @@
 //! The results of `list_lost_rows` and `discard_lost_rows`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::id_lists::{add_id_type, deserialize_result_ids, serialize_result_ids};
 use crate::RowIds;
 
 /// The lost rows of one segment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self")]
+#[schemars(rename = "LostRows", transform = super::json_schema::add_id_type_property)]
 pub struct LostRows {
     /// The segment's file.
     pub segment: String,
@@ -25,7 +27,7 @@ pub struct LostRows {
 add_id_type!(LostRows: ids, id_range);
 
 /// One page of the result of `list_lost_rows`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct LostRowList {
     /// The version that this page describes.
     pub version: u64,
@@ -39,7 +41,7 @@ pub struct LostRowList {
 }
 
 /// The result of `discard_lost_rows`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DiscardedRows {
     /// A version whose rows need no lost file.
     pub version: u64,

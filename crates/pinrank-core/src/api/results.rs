@@ -1,16 +1,17 @@
 //! The results of Flight actions and of `DoPut`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Role, TableDisplay};
 use crate::{CommitId, IdType, LeaseId, Metric, TableId, TokenId};
 
 /// The result of an action that returns nothing: `{}`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Empty {}
 
 /// Which versions a table retains, besides those that are leased or tagged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Retention {
     /// The number of newest versions to retain.
     pub versions: u64,
@@ -25,7 +26,7 @@ impl Default for Retention {
 }
 
 /// A lease and the snapshot that it holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PinnedSnapshot {
     /// The lease.
     pub lease: LeaseId,
@@ -40,7 +41,7 @@ pub struct PinnedSnapshot {
 }
 
 /// A live lease.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct LeaseInfo {
     /// The lease.
     pub lease: LeaseId,
@@ -57,7 +58,7 @@ pub struct LeaseInfo {
 }
 
 /// A retained version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VersionInfo {
     /// The version.
     pub version: u64,
@@ -70,7 +71,7 @@ pub struct VersionInfo {
 }
 
 /// A named version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TagInfo {
     /// The tag's name.
     pub tag: String,
@@ -79,7 +80,7 @@ pub struct TagInfo {
 }
 
 /// A column's name and type.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ColumnDefinition {
     /// The column's name.
@@ -90,7 +91,7 @@ pub struct ColumnDefinition {
 }
 
 /// One version of a table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TableDescription {
     /// The table's name.
     pub table: String,
@@ -152,7 +153,7 @@ impl TableDescription {
 }
 
 /// A `restore_version`. It is known even after its versions have expired.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RestoreInfo {
     /// The version that was the newest.
     pub from_version: u64,
@@ -161,7 +162,7 @@ pub struct RestoreInfo {
 }
 
 /// A column that can be searched.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VectorColumnDefinition {
     /// The column's name.
@@ -174,14 +175,14 @@ pub struct VectorColumnDefinition {
 }
 
 /// The outcome of a compaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Compacted {
     /// A version that includes the compaction.
     pub version: u64,
 }
 
 /// The outcome of a garbage collection.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GarbageReport {
     /// The number of files deleted since the table's previous report, counting all replicas once.
     pub deleted_file_count: u64,
@@ -192,7 +193,7 @@ pub struct GarbageReport {
 }
 
 /// An access token, without its secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TokenInfo {
     /// The token's ID.
     pub token_id: TokenId,
@@ -210,7 +211,7 @@ pub struct TokenInfo {
 }
 
 /// A new access token. The cluster does not store `token`.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CreatedToken {
     /// The token's ID.
     pub token_id: TokenId,
@@ -221,7 +222,7 @@ pub struct CreatedToken {
 macro_rules! define_list {
     ($name:ident, $field:ident: $item:ty) => {
         #[doc = concat!("The result of `list_", stringify!($field), "`.")]
-        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
         pub struct $name {
             #[doc = concat!("The ", stringify!($field), ".")]
             pub $field: Vec<$item>,

@@ -1,11 +1,12 @@
 //! The state of an upgrade from one release to the next.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
 /// A cluster's format level, and what its running nodes support.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct UpgradeStatus {
     /// The level of the formats that the nodes write.
     pub format_level: u32,
@@ -16,7 +17,7 @@ pub struct UpgradeStatus {
 }
 
 /// The highest format level of one running node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeFormatLevel {
     /// The node's ID.
     pub node_id: NodeId,

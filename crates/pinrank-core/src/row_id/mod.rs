@@ -19,6 +19,7 @@ use arcstr::ArcStr;
 use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -38,7 +39,7 @@ const UUID_BYTES: usize = 16;
 type Uuid = [u8; UUID_BYTES];
 
 /// The type of a table's IDs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum IdType {
     /// `Int64`.

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use arrow::datatypes::Field;
+use futures::stream;
 use pinrank_core::api::*;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::Caller;
 use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector, TableSelector};
 
-use super::json_merge::{merge_json_rows, reserve_parsed_rows};
+use super::json_rows::{reserve_parsed_rows, write_json_rows};
 use super::read::create_selector;
 use super::{Coordinator, metrics};
 use crate::status;
@@ -39,10 +40,10 @@ impl Coordinator {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
         let write_as = |caller: &Caller| self.create_writer(caller);
-        let mut merge_permit = None;
-        if name == Merge::NAME {
-            context.authenticator.authorize_header(authorization, Merge::ROLE)?;
-            merge_permit = reserve_parsed_rows(body).await;
+        let mut rows_permit = None;
+        if [Upsert::NAME, Merge::NAME].contains(&name) {
+            context.authenticator.authorize_header(authorization, Role::Write)?;
+            rows_permit = reserve_parsed_rows(body).await;
         }
 
         // With `in $table`, the body may have a `table_id` although its type has no such field.
@@ -84,7 +85,9 @@ impl Coordinator {
         dispatch! {
             Delete(action, caller) => write_as(caller).delete(action).await,
             Update(action, caller) => write_as(caller).update(action).await,
-            Merge(action, caller) => merge_json_rows(&write_as(caller), action, id_syntax, merge_permit).await,
+            CreateEmptyTable(action, caller) => self.create_empty_table(action, caller).await,
+            Upsert(action, caller) => write_json_rows(&write_as(caller), action, id_syntax, rows_permit).await,
+            Merge(action, caller) => write_json_rows(&write_as(caller), action, id_syntax, rows_permit).await,
             TakeDown(action, caller) => write_as(caller).take_down(action).await,
             LiftTakedown(action, caller) in table => write_as(caller).lift_takedown(action, table.table_id).await,
             ListTakedowns(action) in table => self.list_takedowns(table, action).await,
@@ -149,6 +152,16 @@ impl Coordinator {
             ListTokens(_) => self.list_tokens().await,
             RevokeToken(action) => self.revoke_token(action.token_id).await.map(|()| Empty {}),
         }
+    }
+
+    async fn create_empty_table(
+        &self,
+        action: CreateEmptyTable,
+        caller: &Caller,
+    ) -> Result<Acknowledgment> {
+        let (command, schema) = action.into_command()?;
+        self.create_table(&self.create_writer(caller), command, None, &schema, stream::empty())
+            .await
     }
 
     async fn pin_snapshot(

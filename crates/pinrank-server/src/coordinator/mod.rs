@@ -2,7 +2,7 @@
 
 mod actions;
 mod changes;
-mod json_merge;
+mod json_rows;
 mod lineage;
 mod memory_budget;
 mod metrics;
@@ -20,7 +20,7 @@ use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_catalog::FormatLevel;
 use pinrank_client::BlobFetcher;
-use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
+use pinrank_core::api::{Acknowledgment, CreateTable, DEFAULT_ID_COLUMN, Retention, WriteCommand};
 use pinrank_core::{CommitId, Error, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
@@ -37,7 +37,6 @@ use pinrank_search::SearchConfig;
 use pinrank_search::run_controller;
 use pinrank_search::scatter::SearchCluster;
 
-const DEFAULT_ID_COLUMN: &str = "id";
 /// What a write keeps of each row until its commit: copies of the ID, and the replaced row's address.
 const UNCOMMITTED_ROW_BYTES: u64 = 64;
 const MAX_EXEMPT_ROW_COUNT: usize = 100_000;

@@ -210,11 +210,7 @@ impl Coordinator {
     }
 
     /// A lease ends with its token, and below role admin at the maximum age.
-    pub(super) fn create_lease_requester(
-        &self,
-        caller: &Caller,
-        is_server_held: bool,
-    ) -> LeaseRequester {
+    pub fn create_lease_requester(&self, caller: &Caller, is_server_held: bool) -> LeaseRequester {
         let (role_limit, token_expiry) =
             (self.get_max_lease_age(caller), caller.limits.expires_at());
         let max_age = role_limit.into_iter().chain(caller.limits.get_remaining_time()).min();

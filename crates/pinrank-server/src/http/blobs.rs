@@ -21,6 +21,7 @@ use super::Api;
 use super::error::HttpResult;
 use super::reply_memory::create_sized_reply;
 use super::search::PAGE_TTL;
+use super::shared_lease::MaskedLease;
 use crate::context::NodeContext;
 use crate::reply::estimate_reply_bytes;
 
@@ -30,9 +31,7 @@ const INLINE_TYPES: [&str; 5] =
 
 #[derive(Serialize, Deserialize)]
 struct BlobReference {
-    /// Whoever knows a lease's ID can renew and release it, and many pages may share this one.
-    masked_lease: LeaseId,
-    nonce: [u8; 8],
+    lease: MaskedLease,
     token_id: TokenId,
     handle: BlobHandle,
     expiry_ms: u64,
@@ -47,39 +46,36 @@ impl BlobReference {
     }
 }
 
-/// Masks or unmasks `lease` with a keyed hash of `nonce`.
-fn toggle_mask(context: &NodeContext, lease: LeaseId, nonce: [u8; 8]) -> LeaseId {
-    let mask = context.authenticator.secret().sign("blob URL mask", &[&nonce]);
-    LeaseId(std::array::from_fn(|index| lease.0[index] ^ mask.0[index]))
-}
-
 /// Creates URLs that work, without a token, until they expire, or their lease or the token that
 /// requested them ends.
 pub(super) struct BlobLinker {
     context: Arc<NodeContext>,
-    masked_lease: LeaseId,
-    nonce: [u8; 8],
+    base_url: String,
+    lease: MaskedLease,
     token_id: TokenId,
     expiry_ms: u64,
     token_expiry: Option<SystemTime>,
 }
 
 impl BlobLinker {
-    pub fn new(context: Arc<NodeContext>, caller: &Caller, lease: LeaseId) -> Self {
+    pub fn new(
+        context: Arc<NodeContext>,
+        base_url: String,
+        caller: &Caller,
+        lease: LeaseId,
+    ) -> Self {
         let token_expiry = caller.limits.expires_at();
         let expiry_ms = context.tables.clock().now_ms() + PAGE_TTL.as_millis() as u64;
-        let nonce = rand::random();
-        let masked_lease = toggle_mask(&context, lease, nonce);
-        Self { context, masked_lease, nonce, token_id: caller.token_id, expiry_ms, token_expiry }
+        let lease = MaskedLease::new(&context, lease);
+        Self { context, base_url, lease, token_id: caller.token_id, expiry_ms, token_expiry }
     }
 
     pub fn create_url(&self, handle: BlobHandle) -> String {
-        let Self { masked_lease, nonce, token_id, expiry_ms, token_expiry, .. } = *self;
-        let reference =
-            BlobReference { masked_lease, nonce, token_id, handle, expiry_ms, token_expiry };
+        let Self { lease, token_id, expiry_ms, token_expiry, .. } = *self;
+        let reference = BlobReference { lease, token_id, handle, expiry_ms, token_expiry };
         let bytes = postcard::to_stdvec(&(&reference, reference.compute_signature(&self.context)));
         let text = BASE64_URL_SAFE_NO_PAD.encode(bytes.expect("a reference consists of integers"));
-        format!("{}/v1/blobs/{text}", self.context.membership.local_node().http_url)
+        format!("{}/v1/blobs/{text}", self.base_url)
     }
 }
 
@@ -100,9 +96,9 @@ pub(super) async fn get_signed_blob(
     {
         return Err(Error::lease_lost("the blob URL has expired").into());
     }
-    let BlobReference { masked_lease, nonce, token_id, .. } = reference;
+    let BlobReference { lease, token_id, .. } = reference;
     let (_, is_revoked) = tokio::try_join!(
-        context.tables.check_lease(toggle_mask(context, masked_lease, nonce)),
+        context.tables.check_lease(lease.unmask_id(context)),
         context.tables.is_token_revoked(token_id),
     )?;
     if is_revoked {

@@ -1,13 +1,16 @@
 //! HTTP: health checks and metrics on every node; the JSON API and the web page on coordinators.
 
+mod base_url;
 mod blobs;
 mod changes;
 mod error;
 mod listener;
+mod openapi;
 mod page;
 mod reply_memory;
 mod rows;
 mod search;
+mod shared_lease;
 mod unread_input;
 
 use std::sync::Arc;
@@ -83,6 +86,10 @@ pub(crate) fn create_api_routes(
         .route_layer(from_fn_with_state(api.clone(), require_token))
         // A blob URL needs no token, because it is signed.
         .route("/v1/blobs/{reference}", get(blobs::get_signed_blob))
+        .route(
+            "/v1/openapi.json",
+            get(async || ([(CONTENT_TYPE, JSON_TYPE)], &**openapi::DOCUMENT)),
+        )
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(api)
         .merge(page::create_asset_routes())

@@ -1,4 +1,4 @@
-//! The web page's files, and the OpenAPI document. They hold no data, so they need no token.
+//! The web page's files. They hold no data, so they need no token.
 
 use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
@@ -8,7 +8,7 @@ const POLICY: &str = "default-src 'self'; img-src 'self' data:; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// The path, the media type and the content of each file.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/page.css", "text/css", include_str!("assets/page.css")),
     ("/page.js", "text/javascript", include_str!("assets/page.js")),
@@ -17,7 +17,6 @@ const ASSETS: [(&str, &str, &str); 9] = [
     ("/session.js", "text/javascript", include_str!("assets/session.js")),
     ("/status.js", "text/javascript", include_str!("assets/status.js")),
     ("/view.js", "text/javascript", include_str!("assets/view.js")),
-    ("/v1/openapi.json", "application/json", include_str!("assets/openapi.json")),
 ];
 
 pub(super) fn create_asset_routes() -> Router {

@@ -5,11 +5,13 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pinrank_catalog::FormatLevel;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, LeaseId, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{
     CloseRead, KEEP_INTERVAL, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader,
@@ -17,14 +19,16 @@ use pinrank_rpc::plan::{
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::base_url::get_base_url;
 use super::blobs::BlobLinker;
 use super::error::HttpResult;
 use super::reply_memory::{create_sized_reply, create_streamed_reply};
 use super::rows::PageRows;
+use super::shared_lease::{MaskedLease, PageLease};
 use super::{Api, JSON_TYPE};
 use crate::coordinator::{LeasePolicy, Reservation, count_batch_bytes};
 use crate::reply::estimate_reply_bytes;
-use crate::ticket::{encode_page_token, parse_search_body};
+use crate::ticket::{PageRequest, encode_page_token, parse_search_body};
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
@@ -51,11 +55,13 @@ pub(super) async fn search_table(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(table): Path<String>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> HttpResult<Response> {
-    let mut open = parse_search_body(body).await?;
-    apply_path_table(&mut open.request.table, table)?;
-    let timeout_ms = open.request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
+    let base_url = get_base_url(&headers, &api.context.membership.local_node().http_url)?;
+    let mut page = parse_search_body(body).await?;
+    apply_path_table(&mut page.open.request.table, table)?;
+    let timeout_ms = page.open.request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms)).map(move |()| {
         Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
     });
@@ -63,7 +69,7 @@ pub(super) async fn search_table(
     tokio::select! {
         biased;
         error = timeout.clone() => Err(error.into()),
-        page = read_page(&api, &caller, open, timeout).boxed() => Ok(page?),
+        page = read_page(&api, &caller, page, base_url, timeout).boxed() => Ok(page?),
     }
 }
 
@@ -78,23 +84,45 @@ pub(super) fn apply_path_table(table: &mut String, path_table: String) -> Result
     Ok(())
 }
 
-async fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {
-    let Some((session, _)) = header.session.filter(|_| header.has_later_rows()) else {
+/// Returns whether a first page shares its lease. On an older version, that would evade the token's
+/// maximum lease age. A node of release 0.2.0 cannot read the page token.
+fn can_share_lease(api: &Api, request: &ReadRequest) -> bool {
+    request.limit.is_some()
+        && (request.version, request.lease, &request.tag) == (None, None, &None)
+        && api.context.tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3
+}
+
+fn create_page_lease(api: &Api, caller: &Caller, lease: LeaseId) -> PageLease {
+    let max_age = api.coordinator.create_lease_requester(caller, true).max_age;
+    let now_ms = api.context.tables.clock().now_ms();
+    let deadline_ms = max_age.map(|age| now_ms.saturating_add(age.as_millis() as u64));
+    PageLease { lease: MaskedLease::new(&api.context, lease), deadline_ms }
+}
+
+async fn create_page_token(
+    api: &Api,
+    request: &ReadRequest,
+    header: &ReadHeader,
+    page_lease: Option<PageLease>,
+) -> Result<Option<String>> {
+    let Some((session, _)) = header.session.filter(|_| header.has_next_page()) else {
         return Ok(None);
     };
     let mut open = OpenRead::resume_at(request, header, &session, header.range.end);
     open.request.limit = request.limit;
-    encode_page_token(open).await.map(Some)
+    open.request.lease.take_if(|_| page_lease.is_some());
+    let shared_lease = page_lease.map(|lease| lease.encode_signed(&api.context, &request.table));
+    encode_page_token(PageRequest { open, shared_lease }).await.map(Some)
 }
 
 /// Returns the JSON before the first row.
-async fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Result<Bytes> {
+fn encode_page_prefix(header: &ReadHeader, next_page_token: Option<String>) -> Result<Bytes> {
     let page = Page {
         table_id: header.snapshot.table_id,
         version: header.snapshot.version,
         takedown_version: header.takedown_version,
         row_counts: &header.row_counts,
-        next_page_token: create_page_token(request, header).await?,
+        next_page_token,
     };
     let mut json = serde_json::to_vec(&page).map_err(Error::internal)?;
     json.pop();
@@ -108,20 +136,33 @@ async fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Resul
 async fn read_page(
     api: &Api,
     caller: &Caller,
-    open: OpenRead,
+    PageRequest { mut open, shared_lease }: PageRequest,
+    base_url: String,
     timeout: impl Future<Output = Error> + Send + 'static,
 ) -> Result<Response> {
+    let mut page_lease = None;
+    if let Some(text) = shared_lease {
+        let decoded = PageLease::decode_signed(&api.context, &open.request.table, &text).await?;
+        (open.request.lease, page_lease) =
+            (Some(decoded.lease.unmask_id(&api.context)), Some(decoded));
+    }
     let (coordinator, request) = (&api.coordinator, open.request.clone());
-    let (policy, start_time) = (LeasePolicy { ttl: PAGE_TTL, is_page: true }, Instant::now());
+    let (is_shared, start_time) = (can_share_lease(api, &request), Instant::now());
+    let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true, is_shared };
     let (header, first_block, guard) = coordinator.start_read(caller, open, policy).await?;
-    let prefix = encode_page_prefix(&request, &header).await?;
+    if is_shared && let Some((session, _)) = header.session {
+        page_lease = Some(create_page_lease(api, caller, session.lease));
+    }
+    let page_token = create_page_token(api, &request, &header, page_lease).await?;
+    let prefix = encode_page_prefix(&header, page_token)?;
     let (rows, reservation) = tokio::select! {
         biased;
         outcome = read_rows(api, caller, &header, first_block, prefix.len()) => outcome?,
         Err(error) = send_heartbeats(api, caller, &header) => return Err(error),
     };
     let grant = header.blob_grant.or(header.session.unzip().1);
-    let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
+    let linker =
+        grant.map(|grant| BlobLinker::new(api.context.clone(), base_url, caller, grant.lease));
     let slice_count = rows.count_slices();
     let mut slices = rows.encode_slices(header.blob_columns.clone(), linker).boxed();
     // A column that cannot be encoded fails here, before the status is sent.
@@ -131,14 +172,15 @@ async fn read_page(
         if request.lease.is_some() {
             coordinator.keep_read(caller, KeepRead(session)).await?;
         } else {
-            let release_lease = !header.has_later_rows() && header.blob_columns.is_empty();
+            let release_lease =
+                !is_shared && !header.has_next_page() && header.blob_columns.is_empty();
             // The lease was granted during the ranking.
             if !release_lease && start_time.elapsed() > MAX_UNRENEWED_DURATION {
                 coordinator.keep_read(caller, KeepRead(session)).await?;
             }
             coordinator.close_read(CloseRead { session, release_lease }).await?;
             guard.keep_session();
-            new_session = (!release_lease).then(|| (coordinator.clone(), session));
+            new_session = (!release_lease && !is_shared).then(|| (coordinator.clone(), session));
         }
     }
     api.context.authenticator.confirm_caller(caller)?;

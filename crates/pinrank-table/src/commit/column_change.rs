@@ -13,7 +13,6 @@ use pinrank_core::{Error, Result, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::request::Selection;
-use super::validation::parse_field;
 use super::{Mutation, TableWriter};
 
 /// A change of the schema that needs format level 2.
@@ -47,7 +46,8 @@ impl ColumnChange {
     pub fn apply_to(&self, schema: &TableSchema, version: u64) -> Result<Arc<TableSchema>> {
         let schema = match self {
             Self::AddBlobColumns { columns, blob_columns, reference_columns } => {
-                let mut fields: Vec<_> = columns.iter().map(parse_field).collect::<Result<_>>()?;
+                let mut fields: Vec<_> =
+                    columns.iter().map(ColumnDefinition::parse_field).collect::<Result<_>>()?;
                 let names = blob_columns.iter().chain(reference_columns);
                 let names = names.filter(|&name| columns.iter().all(|column| column.name != *name));
                 fields.extend(names.map(|name| Field::new(name, DataType::LargeBinary, true)));

@@ -19,12 +19,18 @@ use crate::blocklist::InputCheck;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 
-#[derive(PartialEq)]
 pub(super) enum InputKind {
     Upsert(Option<ImportChunk>),
     Merge,
-    /// Its stream converts the rows, so an error of that is a verdict on them.
-    UntypedMerge,
+}
+
+/// What a write of untyped rows does.
+#[derive(Clone, Copy)]
+pub enum WriteMode {
+    /// See [`TableWriter::upsert`].
+    Upsert,
+    /// See [`TableWriter::merge`].
+    Merge,
 }
 
 impl TableWriter {
@@ -48,15 +54,20 @@ impl TableWriter {
         self.commit_batches(InputKind::Merge, write, batches).await
     }
 
-    /// Like [`Self::merge`], for untyped rows with `column_names`. `open_batches` converts them. It
+    /// Upserts or merges untyped rows with `column_names`. `open_batches` converts them. It
     /// gets the newest schema or, for a repeat, one with the columns that the first attempt saw.
-    pub async fn merge_untyped_rows<S: Stream<Item = Result<RecordBatch>> + Send>(
+    pub async fn write_untyped_rows<S: Stream<Item = Result<RecordBatch>> + Send>(
         &self,
+        mode: WriteMode,
         write: WriteRows,
         column_names: Vec<String>,
         open_batches: impl FnOnce(Arc<TableSchema>) -> S,
     ) -> Result<Acknowledgment> {
-        self.commit_input(InputKind::UntypedMerge, write, &column_names.into(), open_batches).await
+        let kind = match mode {
+            WriteMode::Upsert => InputKind::Upsert(None),
+            WriteMode::Merge => InputKind::Merge,
+        };
+        self.commit_input(kind, true, write, &column_names.into(), open_batches).await
     }
 
     pub(super) async fn commit_batches(
@@ -70,13 +81,15 @@ impl TableWriter {
             let fields = batch.schema_ref().fields();
             column_names.get_or_init(|| fields.iter().map(|field| field.name().clone()).collect());
         });
-        self.commit_input(kind, write, &column_names, |_| batches).await
+        self.commit_input(kind, false, write, &column_names, |_| batches).await
     }
 
-    /// `column_names` must be set before the stream yields a batch or fails to convert one.
+    /// `column_names` must be set before the stream yields a batch or fails to convert one. If the
+    /// stream converts untyped rows, an error of it is a verdict on them.
     async fn commit_input<S: Stream<Item = Result<RecordBatch>> + Send>(
         &self,
         kind: InputKind,
+        is_untyped: bool,
         write: WriteRows,
         column_names: &OnceLock<Vec<String>>,
         open_batches: impl FnOnce(Arc<TableSchema>) -> S,
@@ -143,14 +156,14 @@ impl TableWriter {
         reader.fills_placeholders = merges_blobs;
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
-            InputKind::Merge | InputKind::UntypedMerge if !merges_blobs => {
+            InputKind::Merge if !merges_blobs => {
                 stage_values(&upload, &mut reader).await.map(|all| values = all)
             }
             _ => stage_rows(&upload, &mut reader).await.map(|all| segments = all),
         };
         if let Err(error) = staging {
             // A client that ends its stream early repeats the write under the same request ID.
-            let is_verdict = !reader.has_source_failed || kind == InputKind::UntypedMerge;
+            let is_verdict = !reader.has_source_failed || is_untyped;
             if error.code == ErrorCode::InvalidArgument && is_verdict {
                 let fingerprint = reader.get_complete_fingerprint().map(add_parameters);
                 let names = column_names.get().map(|names| names.iter());
@@ -177,7 +190,7 @@ impl TableWriter {
                 barred_ids,
                 ticket,
             }),
-            InputKind::Merge | InputKind::UntypedMerge => {
+            InputKind::Merge => {
                 Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
             }
         });

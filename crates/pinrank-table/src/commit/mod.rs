@@ -32,6 +32,7 @@ mod validation;
 mod write_lock;
 mod writer;
 
+pub use self::input::WriteMode;
 pub(crate) use change::part::WriteFiles;
 pub(crate) use execution::MAX_CONFIRMATION_AGE;
 pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;

@@ -1,6 +1,5 @@
 //! Checks a write against a schema, so that it is refused even if it matches no row.
 
-use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -17,8 +16,6 @@ use crate::fingerprint::Fingerprint;
 use pinrank_storage::is_reference_record;
 
 const MAX_SMALL_VALUE_BYTES: u64 = 4 << 20;
-/// Bounds the recursion of Arrow's type parser.
-const MAX_TYPE_BYTES: usize = 1024;
 
 /// Returns whether `mutation` is an update whose values will be large once they are converted.
 pub(super) fn has_large_values(mutation: &Mutation, schema: &TableSchema) -> bool {
@@ -97,22 +94,11 @@ pub(super) fn extend_schema(
     schema: &TableSchema,
     columns: &[ColumnDefinition],
 ) -> Result<Arc<TableSchema>> {
-    let fields: Vec<Field> = columns.iter().map(parse_field).collect::<Result<_>>()?;
+    let fields: Vec<Field> =
+        columns.iter().map(ColumnDefinition::parse_field).collect::<Result<_>>()?;
     let schema = schema.add_columns(&fields)?;
     check_null_row(schema.stored_schema().fields())?;
     Ok(Arc::new(schema))
-}
-
-pub(super) fn parse_field(column: &ColumnDefinition) -> Result<Field> {
-    let create_error = |cause: String| {
-        Error::invalid_argument(format!("type of column '{:.64}': {cause}", column.name))
-    };
-    if column.data_type.len() > MAX_TYPE_BYTES {
-        return Err(create_error(format!("the text is longer than {MAX_TYPE_BYTES} bytes")));
-    }
-    let data_type =
-        DataType::from_str(&column.data_type).map_err(|error| create_error(error.to_string()))?;
-    Ok(Field::new(&column.name, data_type, true))
 }
 
 /// Fails for input that was converted to `staged`, unless it can be read with `current`. A repeat

@@ -76,7 +76,7 @@ impl CommonOptions {
                 .with_context(|| format!("a URL is given, but {TOKEN_VARIABLE} is not set"))?;
             (urls, token, None)
         };
-        let uses_tls = urls.iter().any(|url| url.starts_with("grpc+tls://"));
+        let uses_tls = urls.iter().any(|url| url.contains("+tls://"));
         let default_ca = std::env::var_os(TLS_CA_VARIABLE).map(PathBuf::from).or(local_ca);
         let tls_ca = self.tls_ca.clone().or(default_ca.filter(|_| uses_tls));
         let tls = tls_ca.map(|path| ClientTls::load(Some(&path))).transpose()?;

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use arrow::datatypes::{DataType, Field, Schema};
+use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use pinrank_client::WriteData;
 use pinrank_core::api::{
-    CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable, DiscardLostRows,
-    DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions, RestoreVersion,
-    SetRetention, WriteCommand,
+    CollectGarbage, ColumnDefinition, Compact, CreateEmptyTable, DEFAULT_ID_COLUMN, DescribeTable,
+    DiscardLostRows, DiscardTakedowns, DropTable, ListDroppedTables, ListTables, ListVersions,
+    RestoreVersion, SetRetention, WriteCommand,
 };
 use pinrank_core::{IdType, Metric, TableId};
 
@@ -21,7 +20,6 @@ use super::output::print_result;
 
 use super::write::WriteConditions;
 
-pub(super) const DEFAULT_ID_COLUMN: &str = "id";
 pub(super) const DEFAULT_VECTOR_COLUMN: &str = "embedding";
 
 #[derive(Subcommand)]
@@ -203,32 +201,22 @@ impl CreateCommand {
             blob_columns,
             reference_columns,
         } = self;
-        let mut fields = vec![
-            id_type.create_field(&id_column),
-            Field::new(&vector_column, DataType::new_list(DataType::Float32, true), false),
-        ];
-        for ColumnDefinition { name, data_type } in columns {
-            fields.push(Field::new(
-                &name,
-                data_type.parse().with_context(|| format!("column '{name}'"))?,
-                true,
-            ));
-        }
-        fields
-            .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
-        fields.extend(reference_columns.iter().map(|name| Field::new(name, DataType::Utf8, true)));
-        let (id_column, dimension) = (Some(id_column), Some(dimension));
-        let definition = CreateTable {
+        let action = CreateEmptyTable {
             table,
-            id_column,
+            id_column: Some(id_column),
+            id_type,
             vector_column,
             dimension,
             metric,
+            other_vector_columns: Vec::new(),
+            columns,
             blob_columns,
             reference_columns,
-            ..CreateTable::default()
+            request_id: None,
         };
-        let data = WriteData::from_batches(Arc::new(Schema::new(fields)), Vec::new());
+        // Unlike the action, a `DoPut` has a call ID, so a late attempt cannot follow a drop.
+        let (definition, schema) = action.into_command()?;
+        let data = WriteData::from_batches(Arc::new(schema), Vec::new());
         let acknowledgment =
             options.connect().await?.write_rows(WriteCommand::Create(definition), data).await?;
         print_result(&acknowledgment, options.is_json)

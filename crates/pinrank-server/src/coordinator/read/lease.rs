@@ -14,6 +14,8 @@ pub(crate) struct LeasePolicy {
     /// Whether the read is a page, which also needs a lease for its blob URLs and for the rows
     /// beyond its `limit`.
     pub is_page: bool,
+    /// Whether other reads of the version use the same lease. No client may then learn its ID.
+    pub is_shared: bool,
 }
 
 /// Closes the session of a read that fails or is cancelled before its caller has the reply.

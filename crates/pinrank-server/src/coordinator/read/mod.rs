@@ -54,7 +54,7 @@ use super::metrics::{observe_phase, observe_request};
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.
 const SHORT_READ_DURATION: Duration = Duration::from_secs(5);
 const STREAM_LEASE_POLICY: LeasePolicy =
-    LeasePolicy { ttl: Duration::from_secs(60), is_page: false };
+    LeasePolicy { ttl: Duration::from_secs(60), is_page: false, is_shared: false };
 /// Outlasts a catalog failover, so that blobs keep flowing while leases cannot be confirmed.
 const GRANT_TTL_MS: u64 = 30_000;
 /// How long a heartbeat waits for its renewal, which then continues in the background.
@@ -262,7 +262,7 @@ impl Coordinator {
         let outcome = opening.as_mut().output_mut().map(|outcome| outcome.as_ref());
         if let Some((cursor, rows)) = outcome.transpose().map_err(Error::clone)?
             && cursor.is_last_block(rows)
-            && !(policy.is_page && cursor.header().has_later_rows())
+            && !(policy.is_page && cursor.header().has_next_page())
         {
             let (mut header, rows) = (cursor.header().clone(), rows.clone());
             if header.blob_columns.is_empty() {
@@ -289,6 +289,10 @@ impl Coordinator {
 
         let (lease, guard) = match caller_lease {
             Some(lease) => (lease, LeaseGuard::new(&self.context.tables, None)),
+            None if policy.is_shared => {
+                let tables = &self.context.tables;
+                (tables.share_lease(&pin, policy.ttl).await?, LeaseGuard::new(tables, None))
+            }
             None => self.grant_read_lease(caller, &pin, policy.ttl).await?,
         };
         drop(pin);

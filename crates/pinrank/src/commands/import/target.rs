@@ -9,7 +9,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use clap::Args;
 use itertools::Itertools;
 use pinrank_client::{Client, Table};
-use pinrank_core::api::{CreateTable, TableDescription, TableDisplay, VectorColumnDefinition};
+use pinrank_core::api::{
+    CreateTable, DEFAULT_ID_COLUMN, TableDescription, TableDisplay, VectorColumnDefinition,
+};
 use pinrank_core::{ErrorCode, IdType, Metric, TableSchema};
 use tokio::task::block_in_place;
 
@@ -23,7 +25,7 @@ use crate::commands::input::{
 };
 use crate::commands::output::print_message;
 use crate::commands::parse_pair;
-use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
+use crate::commands::table::DEFAULT_VECTOR_COLUMN;
 
 #[derive(Args, Clone, Default)]
 #[command(next_help_heading = "Options for a new table")]

@@ -1,8 +1,8 @@
-//! Merges rows that arrive as JSON.
+//! Upserts and merges rows that arrive as JSON.
 //!
-//! A merge waits for the memory of its parsed rows, then for that of each converted batch, and then
+//! A write waits for the memory of its parsed rows, then for that of each converted batch, and then
 //! for the upload budget. While it waits for a batch's, it frees its part of the upload budget if
-//! another upload needs it. So merges cannot deadlock.
+//! another upload needs it. So writes cannot deadlock.
 
 use std::sync::Arc;
 
@@ -11,13 +11,13 @@ use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Int64Type};
 use futures::{Stream, stream};
 use itertools::Itertools;
-use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, WriteRows};
+use pinrank_core::api::{Acknowledgment, IdSyntax, MAX_JSON_TREE_BYTES, Merge, Upsert, WriteRows};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::count_json_bits;
 use pinrank_core::memory_pool::{Consumer, PoolReservation};
 use pinrank_core::row_size::check_row_bytes;
 use pinrank_core::{Error, IdType, Result, RowIds, TableSchema, convert_value};
-use pinrank_table::TableWriter;
+use pinrank_table::{TableWriter, WriteMode};
 use serde_json::{Map, Value};
 
 use crate::upload_memory::reserve_if_large;
@@ -33,7 +33,27 @@ const TREE_BYTES_PER_TEXT_BYTE: usize = 16;
 type JsonRow = Map<String, Value>;
 type MemoryPermit = Option<PoolReservation>;
 
-/// Waits for the memory that the rows of a merge's `body` take once they are parsed.
+pub(super) struct JsonWrite {
+    mode: WriteMode,
+    write: WriteRows,
+    rows: Vec<JsonRow>,
+}
+
+impl From<Upsert> for JsonWrite {
+    fn from(Upsert { table, rows, request_id, base_version, table_id }: Upsert) -> Self {
+        let write = WriteRows { table, request_id, base_version, table_id };
+        Self { mode: WriteMode::Upsert, write, rows }
+    }
+}
+
+impl From<Merge> for JsonWrite {
+    fn from(Merge { table, rows, request_id, base_version, table_id }: Merge) -> Self {
+        let write = WriteRows { table, request_id, base_version, table_id };
+        Self { mode: WriteMode::Merge, write, rows }
+    }
+}
+
+/// Waits for the memory that the rows of a write's `body` take once they are parsed.
 pub(super) async fn reserve_parsed_rows(body: &[u8]) -> MemoryPermit {
     let [byte_count, max_exempt_bytes] =
         [body.len().min(MAX_JSON_TREE_BYTES), MAX_SMALL_BODY_BYTES]
@@ -42,18 +62,17 @@ pub(super) async fn reserve_parsed_rows(body: &[u8]) -> MemoryPermit {
 }
 
 /// `permit` is from [`reserve_parsed_rows`]. It is freed with the rows, before the commit.
-pub(super) async fn merge_json_rows(
+pub(super) async fn write_json_rows(
     writer: &TableWriter,
-    merge: Merge,
+    input: impl Into<JsonWrite>,
     id_syntax: IdSyntax,
     permit: MemoryPermit,
 ) -> Result<Acknowledgment> {
-    let Merge { table, rows, request_id, base_version, table_id } = merge;
-    let write = WriteRows { table, request_id, base_version, table_id };
+    let JsonWrite { mode, write, rows } = input.into();
     let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
     let open_batches =
         |schema| JsonRows { rows, schema, id_syntax, _permit: permit }.into_batches();
-    writer.merge_untyped_rows(write, column_names, open_batches).await
+    writer.write_untyped_rows(mode, write, column_names, open_batches).await
 }
 
 struct JsonRows {
