@@ -21,6 +21,7 @@ from support.commands import Importer
 from support.data import PHOTOS, QUERIES, create_table, generate_photos, get_ids
 from support.flight import expect_error
 from support.http import post_action, post_search
+from support.ids import convert_ids
 from support.oracle import assert_rows_equal, search_rows
 
 DIMENSION = 24
@@ -404,3 +405,26 @@ def test_default_never_changes_while_a_concurrent_write_omits_its_vector(table):
             assert {type(error) for error in errors} == {type(None), pinrank.InvalidArgumentError}
             table.set_default_vector_column("embedding")
             table.merge(create_merge([index, 1000 + index]))
+
+
+@pytest.mark.parametrize("id_type", ["string", "uuid"])
+def test_table_with_other_ids_changes_its_model(client, table_name, id_type):
+    ids = convert_ids(id_type, range(100))
+    table = client.create_table(
+        table_name, {"id": ids, "embedding": PHOTOS["embedding"]}, vector_column="embedding"
+    )
+    table.add_vector_column("new", DIMENSION)
+    table.add_columns(blob_columns=["image"])
+    table.merge({"id": ids[:99], "new": embed_ids(range(99)), "image": PHOTOS["image"][:99]})
+    with pytest.raises(pinrank.InvalidArgumentError, match=str(ids[99])):
+        table.search(NEW_QUERIES, vector_column="new")
+    table.take_down(ids[99:])
+    table.set_default_vector_column("new")
+    table.drop_columns(["embedding"])
+    table.compact()
+    rows, expected = (
+        table.search(NEW_QUERIES, columns=["image"]).to_arrow(),
+        search_new_model(PHOTOS[:99], 10),
+    )
+    assert rows["id"].to_pylist() == convert_ids(id_type, get_ids(expected))
+    assert rows["image"].to_pylist() == expected["image"].to_pylist()
