@@ -13,6 +13,7 @@ __all__ = [
     "ResultStream",
     "Snapshot",
     "list_column_types",
+    "list_ipc_metadata",
     "reset_after_fork",
 ]
 
@@ -88,4 +89,5 @@ class Client:
     def attach_snapshot(self, description: str) -> Snapshot: ...
 
 def list_column_types(schema: pa.Schema) -> list[tuple[str, str]]: ...
+def list_ipc_metadata(file: bytes) -> list[tuple[str, str]]: ...
 def reset_after_fork() -> None: ...

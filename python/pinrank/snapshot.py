@@ -18,6 +18,7 @@ from .result import Result
 
 if TYPE_CHECKING:
     from .client import Client
+    from .dataset import SnapshotDataset
 
 
 class Snapshot(Reader):
@@ -87,6 +88,13 @@ class Snapshot(Reader):
         """
         options = {"where": where, "columns": columns, "exclude_takedowns": exclude_takedowns}
         return self._plan_read({"scan": True, "order_by": order_by, **options}, partitions)
+
+    def to_dataset(self) -> SnapshotDataset:
+        """Return a pyarrow dataset, from which DuckDB and Polars read only what they need."""
+        # Importing `pyarrow.dataset` would slow the import of this package.
+        from .dataset import SnapshotDataset
+
+        return SnapshotDataset(self)
 
     def _plan_read(
         self, fields: Mapping[str, object], partitions: int, vectors: Vectors | None = None

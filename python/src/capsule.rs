@@ -7,6 +7,9 @@ use arrow::array::{Array, RecordBatch, RecordBatchOptions, StructArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ffi::{FFI_ArrowArray, FFI_ArrowSchema, from_ffi_and_data_type};
+use arrow::ipc::reader::read_footer_length;
+use arrow::ipc::root_as_footer;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
@@ -53,6 +56,18 @@ pub fn import_schema(object: &Bound<'_, PyAny>) -> PyResult<SchemaRef> {
 pub fn list_column_types(schema: &Bound<'_, PyAny>) -> PyResult<Vec<(String, String)>> {
     let fields = import_schema(schema)?.fields().clone();
     Ok(fields.iter().map(|field| (field.name().clone(), field.data_type().to_string())).collect())
+}
+
+/// Returns the schema's metadata in an IPC file, in order and with repeated keys, which pyarrow omits.
+#[pyfunction]
+pub fn list_ipc_metadata(file: &[u8]) -> PyResult<Vec<(&str, &str)>> {
+    let list_entries = || -> Option<_> {
+        let (body, trailer) = file.split_last_chunk()?;
+        let footer_start = body.len().checked_sub(read_footer_length(*trailer).ok()?)?;
+        let entries = root_as_footer(&body[footer_start..]).ok()?.schema()?.custom_metadata()?;
+        entries.iter().map(|entry| entry.key().zip(entry.value())).collect()
+    };
+    list_entries().ok_or_else(|| PyValueError::new_err("file is no IPC file with metadata"))
 }
 
 /// Imports a `pyarrow.RecordBatch`.

@@ -18,7 +18,7 @@ mod write;
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
-    use crate::capsule::{ExportedBatch, list_column_types};
+    use crate::capsule::{ExportedBatch, list_column_types, list_ipc_metadata};
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]

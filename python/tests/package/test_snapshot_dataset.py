@@ -1,0 +1,133 @@
+"""`Snapshot.to_dataset`, compared with pyarrow's own dataset of the same rows."""
+
+import datetime
+import decimal
+import functools
+import operator
+import pickle
+import random
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
+import pytest
+
+import pinrank
+from support.data import PHOTOS, create_table, generate_photos, get_ids
+
+NOON = datetime.datetime(2024, 6, 30, 12)
+TIMES = [NOON, NOON + datetime.timedelta(milliseconds=1), datetime.datetime(900, 1, 1)]
+FLOATS = [0.1, 0.5, 0.0, -0.0, 1e20, 1e-7, float("nan"), float("inf"), -3]
+DOMAINS = {
+    "small": (pa.int8(), [-128, 0, 7]),
+    "unsigned": (pa.uint64(), [0, 7, 2**53 + 1]),
+    "single": (pa.float32(), FLOATS),
+    "double": (pa.float64(), FLOATS),
+    "price": (pa.decimal128(12, 9), [decimal.Decimal(text) for text in ("0", "1e-9", "-2.5")]),
+    'the "text"': (pa.string(), ["", "it's", "a\\", "\\'", "Ústí", "-- x", "1", "a\nb\0"]),
+    "is_public": (pa.bool_(), [True, False]),
+    "day": (pa.date32(), [time.date() for time in TIMES]),
+    "local_time": (pa.timestamp("us"), TIMES),
+    "zoned_time": (pa.timestamp("ms", "Europe/Prague"), TIMES[:2]),
+}
+COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
+
+
+def generate_rows(rng):
+    rows = generate_photos(300)
+    for name, (data_type, values) in DOMAINS.items():
+        rows = rows.append_column(name, pa.array(rng.choices([None, *values], k=300), data_type))
+    return rows.append_column("exif", pa.array([{"iso": index % 5} for index in range(300)]))
+
+
+def generate_expression(rng, depth):
+    if depth > 0 and rng.random() < 0.8:
+        left, right = (generate_expression(rng, depth - 1) for _ in range(2))
+        return rng.choice([left & right, left | right, ~left, pc.if_else(left, right, ~right)])
+    name = rng.choice(list(DOMAINS))
+    column, (data_type, values) = pc.field(name), DOMAINS[name]
+    value = rng.choice(values)
+    is_untyped = pa.types.is_floating(data_type) and rng.random() < 0.5
+    literal = pa.scalar(value, None if is_untyped else data_type)
+    return rng.choice(
+        [
+            *(compare(column, literal) for compare in COMPARISONS),
+            column.isin(pa.array(rng.sample([None, *values], rng.randrange(3)), data_type)),
+            column.is_null(nan_is_null=rng.random() < 0.5),
+            column.is_valid(),
+            pc.field("is_public"),
+            pc.field("small") < rng.choice([300, 6.5]),
+            pc.field("exif", "iso") == 2,
+            pc.field("image") != PHOTOS["image"][0],
+        ]
+    )
+
+
+def test_random_filters_select_the_rows_that_pyarrow_selects(client, table_name):
+    rng = random.Random(0)
+    rows, pushed_count = generate_rows(rng), 0
+    with create_table(client, table_name, rows).pin() as snapshot:
+        dataset = snapshot.to_dataset()
+        for _ in range(1000):
+            expression = generate_expression(rng, rng.randrange(4))
+            scanner = dataset.scanner(["id"], expression)
+            expected = ds.dataset(rows).to_table(["id"], expression)
+            assert sorted(get_ids(scanner.to_table())) == get_ids(expected), scanner.where
+            pushed_count += scanner.where is not None
+    assert pushed_count > 400
+
+
+def test_duckdb_and_polars_push_columns_and_filters_down(table, monkeypatch):
+    snapshot, scans = table.pin(), []
+    table.delete(where="id >= 0")
+    scan = snapshot.scan
+
+    def record_scan(**options):
+        scans.append((set(options["columns"]), scan(**options, limit=0).row_counts[0]))
+        return scan(**options)
+
+    monkeypatch.setattr(snapshot, "scan", record_scan)
+    photos = snapshot.to_dataset()
+    expected = PHOTOS.filter(pc.field("agency_id").isin([1, 4, 7]) & (pc.field("id") >= 50))
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+    connection.register("photos", photos)
+    query = "SELECT caption FROM photos WHERE agency_id IN (1, 4, 7) AND id >= 50 ORDER BY id"
+    assert [row[0] for row in connection.sql(query).fetchall()] == expected["caption"].to_pylist()
+    condition = pl.col("agency_id").is_in([1, 4, 7]) & (pl.col("id") >= 50)
+    frame = pl.scan_pyarrow_dataset(photos).filter(condition).select("id", "caption").collect()
+    assert frame.sort("id")["caption"].to_list() == expected["caption"].to_pylist()
+    assert scans == [({"id", "agency_id", "caption"}, expected.num_rows)] * 2
+
+    query = "SELECT a.image FROM photos a JOIN photos b ON a.id = b.id + 1 WHERE b.id = 3"
+    assert connection.sql(query).fetchall() == [(PHOTOS["image"][4].as_py(),)]
+    snapshot.release()
+    with pytest.raises(duckdb.Error, match="lease"):
+        connection.sql("SELECT count(*) FROM photos").fetchall()
+
+
+def test_dataset_reads_repeatedly_and_never_appears_empty(table):
+    with table.pin() as snapshot:
+        dataset = pickle.loads(pickle.dumps(snapshot.to_dataset()))
+        assert dataset.to_table().sort_by("id").to_pylist() == PHOTOS.to_pylist()
+        assert (dataset.count_rows(), dataset.count_rows(pc.field("agency_id") == 1)) == (100, 10)
+        assert dataset.head(3, ["caption"]).shape == (3, 1)
+        assert [len(batch) for batch in dataset.to_batches(batch_size=60)] == [60, 40]
+        for options in [{"columns": ["absent"]}, {"filter": pc.field("absent") == 1}]:
+            with pytest.raises(pinrank.InvalidArgumentError, match="'absent' does not exist"):
+                dataset.to_table(**options)
+        with pytest.raises(pa.ArrowInvalid):
+            ds.Scanner.from_dataset(dataset).to_table()
+
+
+def test_filters_beyond_the_limits_of_a_predicate_are_applied_by_the_client(table):
+    nested = pc.field("id") == 0
+    for row_id in range(1, 80):
+        nested = (nested & (pc.field("agency_id") >= 0)) | (pc.field("id") == row_id)
+    chain = functools.reduce(operator.or_, [pc.field("id") == row_id for row_id in range(80)])
+    large_set = pc.field("id").isin([*range(80), *range(10**17, 10**17 + 60_000)])
+    with table.pin() as snapshot:
+        dataset = snapshot.to_dataset()
+        assert [dataset.count_rows(item) for item in (nested, chain, large_set)] == [80] * 3
+        assert dataset.scanner(filter=chain).where is not None
