@@ -428,3 +428,20 @@ def test_table_with_other_ids_changes_its_model(client, table_name, id_type):
     )
     assert rows["id"].to_pylist() == convert_ids(id_type, get_ids(expected))
     assert rows["image"].to_pylist() == expected["image"].to_pylist()
+
+
+def test_groups_and_thresholds_use_the_named_column_and_are_never_short(table):
+    table.add_vector_column("new", DIMENSION)
+    table.merge(create_merge(range(99)))
+    searches = [{"k": 99, "group_by": "agency_id"}, {"k": None, "min_score": 0.1}]
+    for options in searches:
+        assert_search_refused(table, **options)
+    ranking = search_new_model(PHOTOS[:99], 99, NEW_QUERIES[:1]).to_pylist()
+    group_leaders = {row["agency_id"]: row["id"] for row in reversed(ranking)}
+    expected_ids = [
+        [row["id"] for row in ranking if row["id"] in group_leaders.values()],
+        [row["id"] for row in ranking if row["_score"] >= 0.1],
+    ]
+    for options, expected in zip(searches, expected_ids, strict=True):
+        result = table.search(NEW_QUERIES[0], vector_column="new", where="id < 99", **options)
+        assert get_ids(result.to_arrow()) == expected
