@@ -91,6 +91,10 @@ pub(crate) fn hash_stored_rows(schema: &TableSchema, rows: &RecordBatch) -> Vec<
     for (index, (field, values)) in
         schema.stored_schema().fields().iter().zip(rows.columns()).enumerate()
     {
+        // A dropped blob column has handles until a compaction.
+        if schema.is_dropped(index) {
+            continue;
+        }
         let hash_blob = |blob: BlobHandle| hash_bytes([blob.length, blob.checksum].to_byte_slice());
         let value_hashes = match schema.blob_columns().contains(&index) {
             true => {

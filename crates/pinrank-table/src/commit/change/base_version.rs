@@ -187,7 +187,7 @@ impl RowSet {
             let create_digest = |hash| RowDigest { hash, blobs: Vec::new() };
             let mut digests =
                 Vec::from_iter(hash_stored_rows(schema, &rows).into_iter().map(create_digest));
-            for &column in schema.blob_columns() {
+            for column in schema.list_blob_columns() {
                 for (digest, handle) in digests.iter_mut().zip(decode_handles(rows.column(column)))
                 {
                     digest.blobs.reserve_exact(usize::from(handle.is_some()));
