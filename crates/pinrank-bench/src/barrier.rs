@@ -1,4 +1,4 @@
-//! Lets the machines of a run wait for each other, compare clocks and exchange values.
+//! Lets the machines of a run wait for each other, compare clocks, exchange values and count.
 //!
 //! A call is one connection with one request and one reply, each a 4-byte length and postcard.
 //! Values are opaque to the server, which only stores and returns them. There is no authentication.
@@ -29,6 +29,8 @@ enum Request {
         value: Vec<u8>,
         is_receiver: bool,
     },
+    /// Returns the number of earlier such requests with this name.
+    IncrementCounter(String),
     /// Fails every exchange from now on with this message.
     Abort(String),
 }
@@ -38,6 +40,7 @@ type Reply = Result<Vec<Vec<u8>>, String>;
 #[derive(Default)]
 struct State {
     exchanges: HashMap<String, BTreeMap<u64, Vec<u8>>>,
+    counters: HashMap<String, u64>,
     abort_message: Option<String>,
 }
 
@@ -66,6 +69,14 @@ async fn answer_request(mut socket: TcpStream, state: watch::Sender<State>) -> R
                     Ok(state.exchanges[&name].values().filter(|_| is_receiver).cloned().collect())
                 }
             }
+        }
+        Request::IncrementCounter(name) => {
+            let mut previous_count = 0;
+            state.send_modify(|state| {
+                let count = state.counters.entry(name).or_default();
+                previous_count = std::mem::replace(count, *count + 1);
+            });
+            Ok(vec![postcard::to_stdvec(&previous_count)?])
         }
         Request::Abort(message) => {
             state.send_modify(|state| _ = state.abort_message.get_or_insert(message));
@@ -115,6 +126,16 @@ impl Barrier {
         value: &T,
     ) -> Result<Vec<T>> {
         self.send_value(name, value, self.participant.index == 0).await
+    }
+
+    /// Returns the number of earlier calls with `name`, by any participant.
+    pub async fn increment_counter(&self, name: &str) -> Result<u64> {
+        let call = async {
+            let socket = &mut TcpStream::connect(&self.address).await?;
+            let counts = call_server(socket, Request::IncrementCounter(name.to_owned())).await;
+            counts?.pop().context("the reply has no count")
+        };
+        call.await.with_context(|| format!("counter `{name}` at {} failed", self.address))
     }
 
     pub async fn abort(&self, message: String) -> Result<()> {
@@ -179,6 +200,10 @@ mod tests {
         assert_eq!(values, (vec![7, 8], vec![7, 8]));
         let values = tokio::try_join!(first.gather_values("b", &1), second.gather_values("b", &2))?;
         assert_eq!(values, (vec![1, 2], vec![]));
+
+        for (barrier, name, expected) in [(&first, "a", 0), (&second, "a", 1), (&first, "b", 0)] {
+            assert_eq!(barrier.increment_counter(name).await?, expected);
+        }
 
         let (outcome, _) =
             tokio::join!(first.exchange_values("c", &()), second.abort("no route".into()));

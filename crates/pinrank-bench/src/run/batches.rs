@@ -1,25 +1,30 @@
 //! Closed-loop batch jobs, each on one machine or divided among several.
 
-use std::ops::Range;
+use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use pinrank_client::api::ReadRequest;
 use pinrank_client::{Error, LeaseId, Snapshot, Table};
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
 
 use super::LoadDriver;
-use super::query_split::QuerySplit;
+use super::query_split::split_queries;
 use super::readers::{Outcome, QueryPartition, Request};
 use crate::barrier::Barrier;
 use crate::clock::{Timestamp, get_time};
+use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::record::{JobRecord, RequestKind};
 use crate::workload::{Progress, Search};
 
 /// The delay of a job's next batch after a failure.
 const FAILURE_DELAY: Duration = Duration::from_millis(200);
+/// A machine opens its next partition when this many queries remain. With 64 KiB blobs they take about
+/// 1.5 s, which covers the wait for a first row.
+const PREFETCH_QUERY_COUNT: u64 = 8;
 
 /// What the first machine of a job tells the others. Each derives the queries from its own seed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -107,9 +112,9 @@ impl LoadDriver {
             let search = self.choose_batch_search(key, start.progress);
             let plan = self.plan_batch(start.lease, snapshot.clone(), search);
             let error = match self.read_partitions(barrier, key, plan, request).await {
-                Outcome::Complete(_) => None,
-                Outcome::Failed(error) => Some(error),
-                Outcome::Interrupted => return Err(Outcome::Interrupted),
+                Ok(()) => None,
+                Err(Outcome::Failed(error)) => Some(error),
+                Err(outcome) => return Err(outcome),
             };
             let errors = self.exchange_values(barrier, format!("end-{}", key.0), error).await?;
             Ok(errors
@@ -145,66 +150,70 @@ impl LoadDriver {
         Ok(BatchPlan { search, request, rows_per_query })
     }
 
-    /// Reads this machine's equal partition, and then its part of the remaining queries, which
-    /// depends on the machines' speeds. A machine that fails still reports to the others.
+    /// Reads this machine's first partition, and then the next unclaimed one until none remains. Each is
+    /// opened shortly before the previous one ends, so that the link is never idle.
     async fn read_partitions(
         self: &Arc<Self>,
         barrier: &Barrier,
         key: RandomKey,
         plan: impl Future<Output = pinrank_client::Result<BatchPlan>>,
         request: &mut Request<'_>,
-    ) -> Outcome {
-        let Some(plan) = self.stop.run_until_cancelled(plan).await else {
-            return Outcome::Interrupted;
-        };
+    ) -> Result<(), Outcome> {
+        let plan = self.stop.run_until_cancelled(plan).await.ok_or(Outcome::Interrupted)?;
+        let BatchPlan { search, request: whole, rows_per_query } = plan.map_err(Outcome::Failed)?;
+        let (Shard { index, count: machine_count }, name) =
+            (barrier.participant, format!("partition-{}", key.0));
         let is_paced = self.options.batch_row_interval.is_some();
-        let split =
-            QuerySplit::new(self.options.batch_queries.into(), barrier.participant, is_paced);
-        let rows_per_query = plan.as_ref().map_or(0, |plan| plan.rows_per_query);
-        let (mut row_counts, start_time) = (request.row_count.subscribe(), get_time());
-        let has_ended = CancellationToken::new();
-        let exchange_durations = async {
-            let probe_row_count = split.count_probe_queries() * rows_per_query;
-            let probe = row_counts.wait_for(|&row_count| row_count >= probe_row_count);
-            drop(has_ended.run_until_cancelled(probe).await);
-            let duration = get_time().saturating_sub(start_time);
-            self.exchange_values(barrier, format!("speed-{}", key.0), duration).await
-        };
-        let mut read_queries = async |queries: Range<u64>| {
-            let BatchPlan { search, request: whole, rows_per_query } = match &plan {
-                Ok(plan) => plan,
-                Err(error) => return Outcome::Failed(error.clone()),
-            };
-            if queries.is_empty() {
-                return Outcome::Complete(get_time());
-            }
+        let partitions = split_queries(self.options.batch_queries.into(), machine_count, is_paced);
+        let open_partition = async |index: u64| {
+            let Some(queries) = partitions.get(index as usize) else { return Ok(None) };
             let rows = queries.start * rows_per_query..queries.end * rows_per_query;
-            let stream = self.client.read_rows(whole.select_rows(rows, *rows_per_query));
-            let machine_count = barrier.participant.count;
+            let stream = self.client.read_rows(whole.select_rows(rows, rows_per_query));
+            let stream = self.stop.run_until_cancelled(stream).await.ok_or(Outcome::Interrupted)?;
+            Ok(Some((queries.clone(), stream.map_err(Outcome::Failed)?)))
+        };
+        let (mut row_counts, mut query_count) = (request.row_count.subscribe(), 0);
+        let mut next_partition = open_partition(index).await?;
+        while let Some((queries, stream)) = next_partition {
+            query_count += queries.end - queries.start;
+            let min_row_count = query_count.saturating_sub(PREFETCH_QUERY_COUNT) * rows_per_query;
+            let open_next = async {
+                drop(row_counts.wait_for(|&row_count| row_count >= min_row_count).await);
+                let claim_count = self.call_barrier(barrier.increment_counter(&name)).await?;
+                open_partition(machine_count + claim_count).await
+            };
             request.partition = Some(QueryPartition { queries, machine_count });
-            self.execute_search(search.clone(), stream, request, self.wait_for_stop()).await
-        };
-        let read_first_partition = async {
-            let _guard = has_ended.drop_guard_ref();
-            read_queries(split.select_first_queries()).await
-        };
-        match tokio::join!(read_first_partition, exchange_durations) {
-            (Outcome::Complete(_), Ok(durations)) => {
-                read_queries(split.select_second_queries(&durations)).await
-            }
-            (Outcome::Complete(_), Err(outcome)) | (outcome, _) => outcome,
+            let stream = ready(Ok(stream));
+            let read = self.execute_search(search.clone(), stream, request, self.wait_for_stop());
+            let (mut read, mut open_next) = (pin!(read), pin!(maybe_done(open_next)));
+            // The read is never cancelled, because it records its rows at its end.
+            let outcome = tokio::select! {
+                outcome = &mut read => outcome,
+                () = &mut open_next => read.await,
+            };
+            let Outcome::Complete(_) = outcome else { return Err(outcome) };
+            open_next.as_mut().await;
+            next_partition = open_next.take_output().expect("the future has completed")?;
         }
+        Ok(())
     }
 
-    /// A failed barrier means that the whole run was aborted, so it ends this machine's part too.
     async fn exchange_values<T: Serialize + serde::de::DeserializeOwned>(
         &self,
         barrier: &Barrier,
         name: String,
         value: T,
     ) -> Result<Vec<T>, Outcome> {
-        let values = self.stop.run_until_cancelled(barrier.exchange_values(&name, &value)).await;
-        values.ok_or(Outcome::Interrupted)?.map_err(|error| {
+        self.call_barrier(barrier.exchange_values(&name, &value)).await
+    }
+
+    /// A failed barrier means that the whole run was aborted, so it ends this machine's part too.
+    async fn call_barrier<T>(
+        &self,
+        call: impl Future<Output = anyhow::Result<T>>,
+    ) -> Result<T, Outcome> {
+        let outcome = self.stop.run_until_cancelled(call).await;
+        outcome.ok_or(Outcome::Interrupted)?.map_err(|error| {
             self.stop();
             Outcome::Failed(Error::unavailable(format!("{error:#}")))
         })
