@@ -156,7 +156,10 @@ impl RankedRows {
             None => first_query..end_offset.div_ceil(k).max(first_query + 1),
         };
         let query_count = end_query.min(queries.end) - first_query;
-        let priority = if is_interactive_size(query_count, k) {
+        // Admission has judged a partition by its whole request, so a short one of a batch has no permit.
+        let is_partition = omitted_queries != [0, 0];
+        let priority_query_count = if is_partition { total_query_count } else { query_count };
+        let priority = if is_interactive_size(priority_query_count, k) {
             Priority::Interactive
         } else {
             Priority::Batch
@@ -355,6 +358,20 @@ mod tests {
         let lengths = [0, 1 << 10, 64 << 10, 5 << 20]
             .map(|size| compute_max_slice_length(max_bytes, 1000 * size));
         assert_eq!(lengths, [128, 128, 4, 2]);
+    }
+
+    #[tokio::test]
+    async fn short_partition_has_the_priority_of_its_whole_request() {
+        let mut cluster = TestCluster::start().await;
+        let _nodes = cluster.add_nodes(1, None).await;
+        let mut table = TestTable::create_random(&cluster, &[100]).await;
+        for (query_count, expected) in [(16, Priority::Interactive), (17, Priority::Batch)] {
+            let vectors = Some(table.generate_vectors(query_count));
+            let whole = ReadRequest { vectors, k: Some(5), ..ReadRequest::default() };
+            let (search, snapshot) = (cluster.search.clone(), table.snapshot.clone());
+            let rows = RankedRows::open(search, snapshot, whole.select_rows(5..15, 5), &[], None);
+            assert_eq!(rows.await.unwrap().slices.lock().priority, expected);
+        }
     }
 
     #[tokio::test]
