@@ -105,8 +105,8 @@ class Cluster:
         os.kill(self.nodes[index]["pid"], signal.SIGKILL)
         wait_until(lambda: not is_listening(self.urls[index]))
 
-    def start_node(self, index):
-        process = subprocess.Popen(self.nodes[index]["command"], env={})
+    def start_node(self, index, stderr=None):
+        process = subprocess.Popen(self.nodes[index]["command"], env={}, stderr=stderr)
         self.restarted_nodes.append(process)
         self.nodes[index]["pid"] = process.pid
         wait_until(lambda: is_listening(self.urls[index]))

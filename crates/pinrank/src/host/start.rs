@@ -171,7 +171,7 @@ impl Host {
             let node = self.node.as_mut().expect("a host without etcd has a node");
             return Err(node.as_std_mut().exec()).context("cannot run the node");
         };
-        initialize_logging(LogFormat::Text);
+        let _log_guard = initialize_logging(LogFormat::Text);
         let stop_signal = listen_for_stop_signal()?;
         let node =
             self.node.as_mut().map(spawn_child).transpose().context("cannot run the node")?;

@@ -1,10 +1,10 @@
 //! `pinrank node`: runs one node in the foreground.
 
+mod logging;
 mod memory;
 mod options;
 mod recovery;
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -18,9 +18,8 @@ use pinrank_rpc::Secret;
 use pinrank_rpc::trace::set_slow_request_threshold;
 use pinrank_server::{Node, NodeConfig};
 use pinrank_storage::StoreLocation;
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 
+pub use self::logging::initialize_logging;
 pub use self::options::{LogFormat, NodeOptions};
 pub use self::recovery::RecoveryOptions;
 use crate::process::listen_for_stop_signal;
@@ -83,7 +82,7 @@ enum NodeRole {
 
 impl NodeCommand {
     pub async fn run(self) -> Result<()> {
-        initialize_logging(self.options.log_format);
+        let _log_guard = initialize_logging(self.options.log_format);
         set_slow_request_threshold(Duration::from_millis(self.options.slow_request_ms));
         let mut stop_signal = pin!(listen_for_stop_signal()?);
         let grace_period =
@@ -171,19 +170,5 @@ async fn start_node(config: &NodeConfig, grace_period: Duration) -> pinrank_core
         }
         tracing::warn!(%error, "cannot start yet; retrying");
         tokio::time::sleep(START_RETRY_DELAY).await;
-    }
-}
-
-pub fn initialize_logging(format: LogFormat) {
-    let filter =
-        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    // Reporting a failed log write would panic when the log's disk is full.
-    let logger = tracing_subscriber::fmt()
-        .log_internal_errors(false)
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().init(),
     }
 }
