@@ -23,8 +23,9 @@ const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RELOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RELOCATION_INTERVAL: Duration = Duration::from_secs(4);
 /// A result of several blocks requests only its first batch for at most this long. Opening
-/// connections and faulting in buffers for the whole window would delay the first row.
-const FIRST_BATCH_PRIORITY_DURATION: Duration = Duration::from_millis(20);
+/// connections and faulting in buffers for the whole window would delay the first row. It
+/// covers a new connection's three round trips, or a hedge.
+const FIRST_BATCH_PRIORITY_DURATION: Duration = Duration::from_millis(100);
 /// How long a failed stream waits to learn whether a lost lease was the cause.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(3);
 

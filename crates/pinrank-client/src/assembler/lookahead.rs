@@ -62,7 +62,13 @@ impl Lookahead {
         }
     }
 
-    pub fn append_rows(&mut self, rows: RecordBatch, is_last_block: bool) {
+    pub fn append_rows(&mut self, mut rows: RecordBatch, is_last_block: bool) {
+        let is_start_of_long_result = self.appended_size.result_bytes == 0 && !is_last_block;
+        if is_start_of_long_result && !self.blob_columns.is_empty() && rows.num_rows() > 1 {
+            // A batch of small blobs would wait for a new connection to every worker.
+            self.append_rows(rows.slice(0, 1), false);
+            rows = rows.slice(1, rows.num_rows() - 1);
+        }
         self.has_last_block = is_last_block;
         let (mut block, size) =
             (BlockRemainder::new(rows, &self.blob_columns), &mut self.appended_size);
