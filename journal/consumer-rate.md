@@ -45,11 +45,28 @@ so they do not exclude a shared limit at 120.
 ## What follows
 
 - **Use few workers,** as far as their disks and their own 120 MB/s allow, and consumers with 3 cores. The busiest consumer of 250 workers, presumably one with 2, was 90% busy.
-- **Do not give a job's machines equal parts.** The slower one would set its rate. The benchmark's machines now read equal parts of 75% of the queries, and divide the rest by
+- **Do not give a job's machines equal parts.** The slower one would set its rate. The benchmark's machines then read equal parts of 75% of the queries, and divided the rest by
   their speeds. With equal parts and no reuse, streams had 96.6% of raw TCP from 100 workers, but in a run too short for any machine to wait for its partner. With the split and reuse they had 99.1% from 250,
   in batches of 200 queries. The split's own gain was not measured.
 - **Reuse saves only 2 to 3%** of these batches' bytes ([blob-reuse.md](blob-reuse.md#unrelated-queries)).
 - **Cold links did not delay the first row much.** With no link to any worker for about 45 s, its p95 was 383 ms for 8 streams.
+
+## The job's idle time
+
+In the fourth full run, jobs streamed for only 93% of their time. The cause was the benchmark's job, not the servers: a machine opened its second partition after its first had ended, and
+the division by speed was made once, although steal changes a machine's speed within a batch. Now the machines take partitions from one list, as Ray and PyTorch's loader do. Each round has half
+of the remaining queries, and a machine opens its next partition 8 queries before the end of the present one. So for a moment it has two streams, each with its own buffers.
+
+Both jobs alternated against the same servers, on one busy machine with network namespaces. The consumers' links were limited to 1,200 and 640 Mbit/s, and a batch had 500 queries of 400 rows with 8 KiB blobs.
+
+| Job | Time streaming, % | MB/s | Share of raw TCP, % |
+| --- | --- | --- | --- |
+| Two partitions for each machine | 90.6; 91.5; 90.4 | 177; 173; 174 | 88.8; 81.7; 80.1 |
+| Shrinking partitions, opened ahead | 97.2; 98.3; 97.8 | 196; 178; 188 | 89.6; 88.7; 90.9 |
+
+Those links are 1.9 times apart, which is more than the old division could balance. The two changes were not timed separately.
+
+**Found on the way.** A partition of up to 16 queries was ranked at interactive priority, although admission had exempted it as part of a batch. It now has the priority of its whole request.
 
 ## Not built
 

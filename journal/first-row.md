@@ -22,3 +22,10 @@ even an editor's search took 540 to 670 ms at p99. So each ranking on the path c
 | Count the matches in all segments | Exact in one round, but a filter that matches half the rows returns a bitmap for each segment |
 | **Count in a sample, and rank if it has fewer than K** | A filter that matches under about 0.4% of the rows, or only some segments, pays one lookup more than before |
 | Rank the first slice at interactive priority | [Tried earlier](search-routing.md#admission): it put the batches ahead of the editors |
+
+## The first blobs
+
+On separate machines with 16-byte blobs, the p95 was then 1,122 ms, although the coordinators had answered all 120 first reads within 460 ms. Only 61 MB arrived in that second, and each worker used 1.8 s more
+CPU in that window than in later ones. So the streams presumably waited for new connections: a first batch of 256 KiB had hundreds of rows, from every worker, and after 20 ms the rest of the window competed with it.
+
+The first batch of a result with several blocks is now one row, and the window waits up to 100 ms for it. This has not been timed on separate machines.

@@ -118,3 +118,16 @@ The median gap between a ranking and its slowest part fell from 38 to 17 ms.
 
 What remains is flat: messages to nodes 29%, half of it in the kernel; parking threads 16%; the catalog 14%; merging and gathering 12%; the cursor 10%; encoding 5%.
 The next step would be one single-thread runtime for each core, with its own connections.
+
+## What can stall the runtime
+
+On separate machines, single coordinators had pins of 40 to 110 ms, and fired five to seven hedges at once. Three causes were considered.
+
+| Cause | Evidence |
+| --- | --- |
+| A long computation on a runtime thread | None. In 22 s of samples at 1 kHz, with editors, six batch jobs, writes and compaction of a table of 1.2M rows, no task ran for more than about 5 ms |
+| A blocked write of the log | Slow requests were logged on runtime threads, under one lock. A node whose standard error was a full pipe stopped answering. Such lines now go through a queue. We do not know that this happened in the run |
+| The host or the network's tunnel | Likely. A coordinator skips its check for late parts if its own timer was 25 ms late. So hedges that fire together mean that the process ran while no reply reached it |
+
+With 8 search nodes, three etcd members and 264 searches a second on a small table, a search cost 1,880 µs in each of two runs, against 2,430 in one of release 0.2.0. So it is still not halved.
+Rankings took under 10 ms there, so no pins were shared, and the catalog's calls had about 30% of the profile. No other part is large.
