@@ -8,16 +8,15 @@ use pinrank_catalog::{
     Compare, KeyRange, KeyValue, Operation, RangeQuery, Revision, Transaction, encode_record,
 };
 use pinrank_core::api::ChangeType;
-use pinrank_core::{Error, ErrorCode, FileRef, Result, RowId, RowIdRef, RowIds, TableId};
+use pinrank_core::{Error, ErrorCode, FileRef, Result, RowId, TableId};
 use pinrank_storage::UploadKind;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Entry, Key, WriteDetails, WritePosition};
 use super::record::{CommitRecord, RowName, WriteRecord};
 use super::run::{PartWriter, Run, sort_entries};
-use crate::commit::SliceReader;
 use crate::keys::{TableKeys, parse_key_suffix};
-use crate::{RowAddress, Snapshot, Tables};
+use crate::{RowAddress, Tables};
 
 /// The number of records in one catalog read: at most 16 MiB.
 const PAGE_RECORD_COUNT: usize = 256;
@@ -183,7 +182,8 @@ impl Indexer<'_> {
             for rows in rows.chunk_by(|left, right| {
                 loss_policy == LossPolicy::Fail || left.2.segment == right.2.segment
             }) {
-                let ids = self.read_ids(&snapshot, rows.iter().map(|row| row.2).collect()).await;
+                let addresses = Vec::from_iter(rows.iter().map(|row| row.2));
+                let ids = self.tables.read_row_ids(&snapshot, &addresses).await;
                 for (id, &(write, change_type, _)) in
                     self.apply_loss_policy(version, ids)?.into_iter().zip(rows)
                 {
@@ -197,20 +197,6 @@ impl Indexer<'_> {
                 address.segment
             )))
         })
-    }
-
-    async fn read_ids(
-        &self,
-        snapshot: &Snapshot,
-        addresses: Vec<RowAddress>,
-    ) -> Result<Vec<RowId>> {
-        let (columns, mut ids) = ([snapshot.schema.id_column()], Vec::new());
-        let mut reader =
-            SliceReader::new(self.tables.get_row_source(), snapshot, &addresses, &columns);
-        while let Some(batch) = reader.read_slice().await? {
-            ids.extend(RowIds::from_array(batch.column(0)).iter().map(RowIdRef::to_id));
-        }
-        Ok(ids)
     }
 
     fn apply_loss_policy<T>(&mut self, version: u64, outcome: Result<Vec<T>>) -> Result<Vec<T>> {

@@ -16,6 +16,7 @@ mod loss;
 mod merge;
 mod query;
 mod record;
+mod row_ids;
 mod run;
 #[cfg(test)]
 mod tests;

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
 use super::conversion::ConversionMemory;
+use super::id_column::create_checksum_entry;
 use super::page_headers::check_page_headers;
 use super::vector_pages::{StoredVectors, convert_to_bytes};
 
@@ -130,7 +131,7 @@ fn build_properties(schema: &TableSchema, version: &str, footer: String) -> Writ
         // Like `generate_file_salt`, as text.
         KeyValue::new("pinrank.salt".to_owned(), format!("{:032x}", rand::random::<u128>())),
     ];
-    // A segment is always read whole, so statistics would have no reader.
+    // No read skips rows, so statistics would have no reader.
     let mut builder = WriterProperties::builder()
         .set_key_value_metadata(Some(metadata))
         .set_statistics_enabled(EnabledStatistics::None)
@@ -171,6 +172,10 @@ fn write_batches(
         }
         writer.flush()?;
     }
+    writer.sync()?;
+    let entry =
+        create_checksum_entry(writer.inner(), writer.flushed_row_groups(), schema.id_column());
+    writer.append_key_value_metadata(entry);
     writer.close()
 }
 

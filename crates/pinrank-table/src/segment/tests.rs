@@ -173,3 +173,31 @@ fn adjacent_large_rows_of_one_row_group_are_decoded_in_small_batches() {
         vec![encoding::RowGroup { batches: rows.to_vec(), ..Default::default() }]
     });
 }
+
+#[tokio::test]
+async fn id_column_is_read_alone_and_verified() {
+    let (storage, upload) = begin_upload().await;
+    let (schema, rows) = create_rows(&Vec::from_iter((0..3000).map(|id| 7777 - 3 * id)));
+    // The footer of this many row groups exceeds the first read.
+    let groups = (0..3000).step_by(50).map(|start| encoding::RowGroup {
+        batches: vec![rows.slice(start, 50)],
+        ..Default::default()
+    });
+    let small = write_segment(&upload, &schema, vec![rows.clone()], &[]).await.unwrap();
+    let bytes = encode_segment(&schema, groups.collect(), None, small.memory_bytes).unwrap();
+    let write_file =
+        async |bytes: Bytes| SegmentRef { file: upload.write_file(bytes).await.unwrap(), ..small };
+    for segment in [small, write_file(bytes.clone()).await] {
+        let ids = read_id_column(&storage, &schema, &segment).await.unwrap();
+        assert_eq!(ids.as_ref(), Some(rows.column(schema.id_column())));
+    }
+    let read_damaged_file = async |pattern: &[u8]| {
+        let mut bytes = bytes.to_vec();
+        let offset = bytes.windows(pattern.len()).position(|window| window == pattern).unwrap();
+        bytes[offset] ^= 1;
+        read_id_column(&storage, &schema, &write_file(bytes.into()).await).await
+    };
+    let error = read_damaged_file(&7774_i64.to_le_bytes()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::DataCorrupted);
+    assert_eq!(read_damaged_file(b"pinrank.id_checksum").await, Ok(None));
+}

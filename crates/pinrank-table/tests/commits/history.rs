@@ -1,6 +1,7 @@
 //! Compares the history and the change feed with the sequential model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use pinrank_core::api::{Acknowledgment, ChangeType, ListChanges, ListHistory};
 
@@ -17,9 +18,15 @@ pub async fn check_feed(cluster: &Cluster, versions: &BTreeMap<u64, Rows>) {
         to_version: None,
         page_row_count: None,
     };
-    let page = cluster.tables.list_changes(TABLE.into(), action).await.unwrap();
-    assert!(!page.has_more);
-    let (mut rows, mut groups) = (BTreeMap::new(), page.changes.into_iter().peekable());
+    let mut page = cluster.tables.list_changes(TABLE.into(), action.clone()).await.unwrap();
+    let mut groups = page.changes;
+    while page.has_more {
+        let action =
+            ListChanges { from_version: None, cursor: Some(page.cursor), ..action.clone() };
+        page = cluster.tables.list_changes(TABLE.into(), action).await.unwrap();
+        groups.extend(page.changes);
+    }
+    let (mut rows, mut groups) = (BTreeMap::new(), groups.into_iter().peekable());
     for version in 1..=page.to_version {
         let expected = get_rows_at(versions, version);
         while let Some(group) = groups.next_if(|group| group.version == version) {
@@ -85,5 +92,24 @@ async fn rows_that_are_named_by_position_survive_the_collection_of_their_segment
     node.writer.compact(TABLE, true).await.unwrap();
     cluster.collect_old_versions().await;
     check_history(&cluster, &writes).await;
+    check_feed(&cluster, &replay_history(writes)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_replaced_segments_are_indexed_without_the_search_nodes() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let mut writes = Vec::new();
+    for write in [
+        Write::Upsert(create_rows(0..20_000, 1)),
+        Write::Upsert(create_rows(20_000..40_000, 1)),
+        Write::MergeLabels((0..40_000).step_by(7).map(|id| (id, 2)).collect()),
+    ] {
+        writes.push((node.commit(write.clone()).await, write));
+    }
+    node.writer.compact(TABLE, false).await.unwrap();
+    node.source.taken_row_count.store(0, Ordering::Relaxed);
+    let action = ListHistory { table: TABLE.into(), ids: None, since: None, page_token: None };
+    node.tables.list_history(TABLE.into(), action).await.unwrap();
+    assert_eq!(node.source.taken_row_count.load(Ordering::Relaxed), 0);
     check_feed(&cluster, &replay_history(writes)).await;
 }
