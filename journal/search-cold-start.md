@@ -132,3 +132,24 @@ With 60 jobs on the one overloaded node, the first row took 0.73 s, and 0.78 s a
 
 **Jobs in shard order.** On 32 nodes with [contiguous arcs](search-layout.md), a job still took 41 s. One healthy node loaded 24 outputs in 30 s and none in the 30 s before, and another none in 100 s: jobs were planned
 in the order of their shards, so all concurrent ones went to the same nodes. They now follow the bit-reversed shard index. That is unverified until it has run on separate machines.
+
+## What the first search still did
+
+Figures: `benchmarks.target_slice` with 3.1M rows, 400 searches a second and 8 batch jobs, on four shared Zen 4 vCPUs, with a CPU profile of the search node for each second.
+
+**Wrong guess:** that a node does much work lazily. Once its segments were merged and indexed, its first two seconds had the same profile as the later ones, and no page faults. Keyword filters took 2% of it,
+and now use [postings](word-filters.md) that a load builds. If segments are still flat when the searches start, those dominate: `scan_tile` was then a third of the scan threads' time.
+
+**Coordinators did.** One that had taken no part in the load had no snapshot of the table, had not read the assignment of shards, and had no connection to a search node. Its first searches waited for several catalog reads in
+series, a checkpoint and the log after it. It also dropped the snapshot after 60 idle seconds. Coordinators now follow every table and the assignment from their start, as search nodes do. That costs each a watch and a snapshot for
+each table. It was found by reading the code, and its gain has not been measured. The first pin still writes a range lease, and the first batch opens the bulk connections.
+
+**A part's work outside the scan** was 13% of the node's CPU, or 0.6 ms for each search, the batches' share included. None of it stood out, so none was changed:
+
+| Work on the runtime's threads | Share of their samples |
+| --- | --- |
+| Attached rows: gathering, patches and encoding | 25% |
+| System calls | 21% |
+| Parsing filters, and selecting targets | 19% |
+
+The slice asks for 20 rows of each part, but [interactive quotas](search-quota.md#interactive-searches) stay near K for minutes. So it understates a real node's scan.

@@ -191,3 +191,18 @@ the same lock, so one refusal does not cause another. The refusal is the error o
 | The values of a merge | A node reads 16 patch files at once, so a refusal after the fact could come gigabytes late. It needs a check before each file, which was not built |
 
 On full disks, two concurrent writes can each be accepted by a different replica. A committed segment is still decoded in memory if the disk is full, because a restore or a takedown needs it.
+
+## Purges as the node grows
+
+**Problem.** A node with 3.1M rows, whose segments take about 3.4 GiB, was 6.9 GiB large once its load had been compacted. Compaction needs larger buffers than it frees, so most free memory is never reused.
+
+We tried a purge after each growth by a twelfth, or by 512 MiB if that is more. `benchmarks.target_slice` with `--search-memory 20GiB`, 400 searches a second and 8 batch jobs for 20 s, once
+compaction had ended. One run each, at a load average above 100, so only sizes and samples count.
+
+| | Peak resident MiB | Time that cleared pages: scan threads; runtime threads; background, ms |
+| --- | --- | --- |
+| Purges only above 1.25 times the budget (kept) | 6,970 | 0; 0; 16 |
+| Purges after growth | 5,280 | 130; 390; 220 |
+
+**Rejected.** The refits after a load allocate, and without a reserve every thread then faults huge pages in, during the window that decides the p99. A node that must be smaller can be given
+a smaller `--search-memory`. Touching a bounded reserve after each purge might give both, and was not tried.
