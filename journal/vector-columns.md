@@ -42,6 +42,7 @@ The first version passed its own tests, the model-based one included. These came
 | --- | --- | --- |
 | A restore of a version after a drop was missing from the feed, so a copy kept the old values | A drop leaves no trace in the segments, and only the restore of a version before it updated every row | Either direction does |
 | After a drop, a conditional write conflicted only once its row was compacted | Unmoved rows are not compared | A drop conflicts with every conditional write |
+| A conditional write from after a drop conflicted with a compaction | The digest of a row included the handles of dropped blobs, which compaction clears | It skips dropped columns |
 | A JSON merge could not set a reference column | It expected base64, and had no reference grant | Text, and one constructor of the writer for actions and streams |
 
 ## Measurements

@@ -292,3 +292,24 @@ def test_unusable_locations_and_tokens_are_refused(cluster, tmp_path):
         patch.setattr(cluster, "token", token)
         run_backup(cluster, "create", "refusals", tmp_path, error="PERMISSION_DENIED")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_restored_table_keeps_its_added_and_dropped_columns(cluster, tmp_path):
+    table = create_table(cluster.client, "evolved", ROWS)
+    table.set_retention(versions=100)
+    table.add_vector_column("new", 8)
+    table.add_columns(blob_columns=["thumbnail"])
+    added = generate_photos(2000, seed=1).select(["id", "embedding", "image"])
+    version = table.merge(added.rename_columns(["id", "new", "thumbnail"])).version
+    table.drop_columns(["image", "caption"])
+    run_backup(cluster, "create", "evolved", tmp_path)
+    run_backup(cluster, "restore", "evolved", tmp_path, "--new-name=evolved-copy")
+    copy = cluster.client.open_table("evolved-copy")
+    search = {"vector_column": "new", "where": "new IS NOT NULL", "columns": ["*"]}
+    for _ in ("before compaction", "after it"):
+        assert read_version(copy) == read_version(table)
+        assert read_version(copy, version=version) == read_version(table, version=version)
+        assert (
+            copy.search(QUERIES, **search).to_arrow() == table.search(QUERIES, **search).to_arrow()
+        )
+        copy.compact()
