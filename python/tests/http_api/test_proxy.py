@@ -50,9 +50,11 @@ class Proxy:
         listen = f"listen 127.0.0.1:{self.plain_port} http2; listen 127.0.0.1:{self.port}"
         block = block.replace("listen 443", listen).replace("/etc/nginx/pinrank.pem", str(pem_path))
         paths = "".join(f"{kind}_temp_path {directory / kind};" for kind in TEMPORARY_PATH_KINDS)
+        # Under root, the default user must exist, and builds differ in its name.
+        user = "user root;" if os.geteuid() == 0 else ""
         (directory / "nginx.conf").write_text(
-            f"daemon off; master_process off; pid {directory}/pid; error_log stderr; events {{}}"
-            f"http {{ access_log {directory}/access.log; {paths} {block} }}"
+            f"{user} daemon off; master_process off; pid {directory}/pid; error_log stderr;"
+            f"events {{}} http {{ access_log {directory}/access.log; {paths} {block} }}"
         )
 
     def connect_client(self, **options):
@@ -81,6 +83,7 @@ def run_proxy(cluster, directory):
     with subprocess.Popen(command) as process:
         try:
             wait_until(lambda: is_listening(proxy.url) or process.poll() is not None)
+            assert process.poll() is None, "nginx has not started"
             yield proxy
         finally:
             process.kill()

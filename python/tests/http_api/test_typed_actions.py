@@ -24,7 +24,7 @@ def get_json_schema(message):
 @pytest.fixture
 def call_action(document, send_request):
     def check_value(value, message):
-        schema = get_json_schema(message) | {"components": document["components"]}
+        schema = {"allOf": [get_json_schema(message)], "components": document["components"]}
         Draft202012Validator(schema).validate(value)
 
     def call(action, status=200, **body):
