@@ -49,3 +49,6 @@ The first version passed its own tests, the model-based one included. These came
 
 See [the table](../docs/benchmarks.md#changing-the-model). Adding or dropping a column takes the same time at both sizes. The merges took 16 times as long for 10 times the rows, on a machine too busy to tell
 whether that is more than noise. Their CPU time includes the scan structures of both columns for each copy, which is the price of copying rows.
+
+A table with one column should pay nothing. In `perf record` of the benchmark's `--baseline` at 200,000 rows (debug build), the functions that select the column and check for missing vectors
+had 25 of 35,620 samples. That omits inlined code, and no release builds from before and after were compared.
