@@ -113,7 +113,7 @@ One machine has neither the messages' cost nor the hosts' steal, and the simulat
 
 The same 75 machines are the smallest cluster with the target's fan-out and load. Eight variants take turns every 5 s in one run, so they meet the same hosts. Coordinators log every part of every search.
 
-A first attempt gave no result, and cost 72 core-hours. Its load stopped at 215 commits, in a deadlock of the table's coordinator that needs four cores or fewer, and we looked only
+A first attempt gave no result, and cost 72 core-hours. Its load stopped at 215 commits, in a deadlock of the table's coordinator that the trial on one machine had not shown, and we looked only
 when the load should have ended. The trial on one machine now uses a coordinator of four cores, and we look at the commits after 45 s. A second attempt was lost with the machine that controlled it.
 
 ## The comparison of routings
@@ -139,7 +139,7 @@ So a stolen machine is a slow machine rather than one that pauses, and a hedge a
 
 The clients' p99 was 73 to 103 ms in the windows after the first, under all variants, and 126 in the first. Takedowns' was 123, and a first row's p95 1,122. Two causes remain:
 
-1. **Slow nodes still get searches.** From 10 to 30 s, five nodes had 6% of the parts, and were the cause of 74% of the slowest 2% of the searches. Their parts took 33 to 46 ms at the median, or had
+1. **Slow nodes still get searches.** From 10 to 30 s, five nodes had 8% of the parts, and were the cause of 74% of the slowest 2% of the searches. Their parts took 33 to 46 ms at the median, or had
    a long tail, against 16 to 22, and three healthy replicas had time to spare. An estimate expires after 1 s, and one part whose filter excludes its segments can replace it.
 2. **Batches that start together.** For 0.6 s a part took 33 ms instead of 14, and a quarter of the searches missed the limit. Later starts, on fitted segments, added 20 ms at the median. A scan of 10 searches is filled
    with 14 batch queries, and batches get a third of its cost on top of that.
