@@ -149,3 +149,27 @@ The clients' p99 was 73 to 103 ms in the windows after the first, under all vari
 **Does a steeper cost for outliers remove the slow nodes from the tail, and does a smaller share for batches hide their start without delaying first rows? Do the rows for faults and overload then hold?**
 
 Both depend on the hosts' steal and on the fan-out, so it is the same 75 machines. Batches have 84 queries, so that all start together every 10 s.
+
+## The second comparison
+
+One run on 75 Zen 4 machines, for 68 core-hours. Several search machines and coordinators lost 50 to 60% to their hosts. Each variant had about 18,000 searches on five coordinators, in four or five periods of 5 s,
+of which every other one began a batch. The steal fell during the run, so only large differences count.
+
+| Variant, each added to the one above | Search p50; p99 | Over 100 ms | A part on its node, p99 | p99 of each period |
+| --- | --- | --- | --- | --- |
+| As before | 57; 144 | 8.6% | 62 | 156, 127, 147, 104 |
+| **Outliers cost more; one probe at a time, every 2 s; one sample at most halves an estimate** | 51; 113 | 2.5% | 55 | 94, 118, 109, 117 |
+| No filling of scans to 24, and batch queries in a scan are charged to the batches' share | 61; 155 | 13.5% | 88 | 169, 106, 158, 101 |
+| 7 scan threads instead of 6 | 59; 142 | 9.6% | 79 | 141, 152, 120, 129 |
+| 8 threads | 61; 154 | 13.1% | 81 | 176, 129, 153, 101 |
+| 7 threads, on 16 nodes | 60; 169 | 14.6% | 72 | 169, 161, 192, 117, 87 |
+| 7 threads, on 8 nodes, without the outliers' cost | 58; 154 | 13.7% | 84 | 147, 174, 150, 146, 82 |
+
+The second row was kept. Its three changes were not timed alone; the last row suggests that the cost of outliers matters. With it for the rest of the run, the clients' p99 was 85 to 118 ms, and
+seven faults of search nodes, coordinators and etcd met their limits. The slowest 1.5% were then spread over all nodes: none was last in more than 8% of them.
+
+**Wrong guess:** we expected a smaller share to hide the start of batches. It made a part's p99 half as long again, for about three seconds instead of one. We do not know why; perhaps batch queries that find no
+room cause scans of their own. More threads gained nothing, as [estimated](search-scheduling.md). So the queue and the threads stay as they were.
+
+The first window's p99 was 532 ms, under the fourth row's settings. For two seconds the nodes were saturated, and a part took 70 ms. Each of the 120 streams ranks about 20 queries before its consumer needs them (an estimate from
+its window, its read-ahead and the coordinator's next slice), on segments that are not yet fitted to any query.

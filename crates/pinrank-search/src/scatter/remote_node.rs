@@ -116,7 +116,7 @@ impl Drop for PendingMessage {
 impl RemoteNode {
     pub fn get_load(&self, now: Instant) -> NodeLoad {
         let pending_part_count = self.activities[TrafficClass::Search as usize].lock().part_count;
-        NodeLoad { delay_cost: self.delay.lock().get_cost(now), pending_part_count }
+        self.delay.lock().get_load(pending_part_count, now)
     }
 
     pub fn record_loading_shards(&self, shards: &[ShardId], now: Instant) {
