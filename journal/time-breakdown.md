@@ -173,3 +173,12 @@ room cause scans of their own. More threads gained nothing, as [estimated](searc
 
 The first window's p99 was 532 ms, under the fourth row's settings. For two seconds the nodes were saturated, and a part took 70 ms. Each of the 120 streams ranks about 20 queries before its consumer needs them (an estimate from
 its window, its read-ahead and the coordinator's next slice), on segments that are not yet fitted to any query.
+
+## The question before the fifth full run
+
+With tiny blobs the batches are paced, so their rows of the target cannot be judged, nor the faults of workers. Since the fourth full run, a job's machines take prefetched partitions from one list, a first row needs one ranking,
+compaction keeps up with a load, and an upload survives a missed ping.
+
+**With real blobs, do batches reach 90% of raw TCP and their first row in 1 s, also while a worker fails, and what do editors lose to that traffic?**
+
+The layout is that of the fourth run, for the same reasons. We expect the editors' first window to miss unless the processors are Zen 5.
