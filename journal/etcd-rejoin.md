@@ -46,6 +46,26 @@ Later, [the disks also had to agree](etcd-disk-agreement.md), and a bootstrap be
 One state still waits for an operator: a learner whose promotion is in the log has entries that no voter has. They may
 have been committed with a lost disk, and a member that believes it is a learner never campaigns.
 
+## A clean restart while a host is gone
+
+With one host of three dead, a SIGTERM and restart of a second stopped the cluster until an operator passed `--lost-host`. A stress test watched that for 60 s.
+To Raft, a member that returns with its current disk was only paused. So the question is how to prove a disk current. The options were reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| A marker on the disk, deleted at the start | An image of the stopped machine has it, and that is the most common image |
+| Compare the log with the running member's | That one may have been cut off while the other two committed |
+| A key in etcd | Consuming it needs the quorum that is missing |
+| All peers remember the stop | One confirms a start, and another later confirms the image of the same stop |
+| One peer stores a ticket on its disk | Its own old disk revives the ticket, and each recovery would have to revoke all tickets |
+| **One peer keeps a ticket in memory, while its own etcd process runs** | Chosen. Every other way for that member ID to vote again is a recovery, which stops the witness too |
+
+The price is that two members cannot stop together. The witness polls twice a second, because etcd holds its peer port and a fifth port would fail behind firewalls. It does so even with a quorum,
+so the third host may also die during the restart. A member that has accepted a plan ignores a late confirmation: the plan's safety needs exactly a quorum to run. With a quorum of the others, a member still rejoins,
+which compares its database first. Without one, a digest shows that the database has not changed since the stop.
+
+In the stress test's script, on a busy machine, the longest wait of a request across the restart was 3.2 s, and none failed.
+
 ## Simulation
 
 `host::etcd::tests::simulation` drives the real decision functions on a model of Raft with three and five members. It
@@ -53,6 +73,12 @@ draws partitions, kills, power losses, stale inspections, and old or empty disks
 acknowledged entry is replaced, that a quorum is always a majority of the hosts, and that all members vote in the end.
 It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED_COUNT` runs more. With 20,000 seeds
 for each size, no run failed, and 41 of the 40,000 ended in the unresolved promotion above, which the test accepts.
+
+Further runs add clean stops, to which disks revert. They catch a host that trusts its own record, and a witness that keeps tickets across its restart.
+
+**Wrong first version of the ticket:** it stayed valid during a rejoin, because a removed member with a current disk is safe in Raft. Seed 30 lost an entry. The member removed itself, lost the quorum, resumed, and led the two
+others, of which one had not applied the removal. It committed an entry on itself and one voter, whose disk then reverted, and a recovery ignores the logs of removed members. A rejoin now deletes the ticket first.
+A disk that reverts to it is a bad disk, and so no other may be.
 
 **Wrong first version:** a recovery ignored a silent host that every answering log listed as a learner, by the argument
 that an intact voter would have recorded its promotion. Seed 2065 of 3,000 lost 86 entries. The intact voter had since

@@ -186,6 +186,15 @@ impl Deployment {
         Ok(kill_process(process_id.context("etcd is not running")?, signal)?)
     }
 
+    /// Sends SIGTERM only to `pinrank host`, as systemd does, and waits for its exit.
+    pub async fn stop_host(&mut self, index: usize) -> Result<()> {
+        let mut host = self.hosts[index].take().context("the host is not running")?;
+        let process_id = host.id().and_then(|id| Pid::from_raw(id as i32));
+        kill_process(process_id.context("the host has exited")?, Signal::TERM)?;
+        ensure!(host.wait().await?.success(), "host {index} failed");
+        Ok(())
+    }
+
     pub async fn kill_hosts(&mut self, indexes: &[usize]) -> Result<()> {
         indexes.iter().try_for_each(|&index| self.send_signal(index, Signal::KILL))?;
         for &index in indexes {

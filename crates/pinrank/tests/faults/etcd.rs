@@ -1,5 +1,6 @@
 //! Faults of etcd's members and of whole hosts.
 
+mod clean_stops;
 mod connections;
 mod disks;
 mod membership;

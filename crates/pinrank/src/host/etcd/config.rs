@@ -225,6 +225,6 @@ impl MemberConfig {
     }
 }
 
-fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+pub(super) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -1,12 +1,13 @@
 //! Decides whether and how an etcd member starts. Every function is pure.
 //!
 //! Raft assumes that a voter remembers its votes and log entries, and an old disk looks the same
-//! as a current one. A stopped member therefore votes again in only two ways:
+//! as a current one. A stopped member therefore votes again in only three ways:
 //!
 //! - If the others have a quorum, it rejoins as an empty learner with a new ID.
 //! - Otherwise all members stop, exchange [`Report`]s, and accept one [`RecoveryPlan`].
+//! - If a host is missing for that, it resumes from a disk that a [`super::witness`] proves current.
 //!
-//! A new cluster needs such a plan too. Either way, the disks must first pass [`super::agreement`].
+//! A new cluster needs such a plan too. A rejoin and a plan must first pass [`super::agreement`].
 //! journal/etcd-rejoin.md has the argument and the alternatives.
 
 use std::cmp::Reverse;
@@ -46,6 +47,9 @@ pub struct LogSummary {
     pub position: LogPosition,
     #[serde(skip)]
     pub snapshot_index: u64,
+    /// Covers all records, including the votes.
+    #[serde(skip)]
+    pub checksum: u32,
     /// The membership after the entries that are known to be committed. Elections use it.
     pub members: Vec<Member>,
     /// The membership after all entries.
@@ -108,6 +112,9 @@ pub struct Observation<'a> {
     pub quorum: Option<QuorumState>,
     /// The reports of this host and of the others that answered.
     pub reports: &'a BTreeMap<PeerUrl, Report>,
+    /// Whether a witness has confirmed the ticket of this disk to the nonce of this report, and no
+    /// rejoin has begun.
+    pub is_disk_current: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -119,6 +126,8 @@ pub enum StartDecision {
     /// Start as the plan says. A host that has decided this accepts no other plan, so two plans
     /// never run at once.
     Recover(RecoveryPlan),
+    /// Start from the disk. To the other members, this one was only paused.
+    Resume,
     Wait(Blocker),
 }
 
@@ -141,8 +150,11 @@ pub fn decide_start(observation: Observation) -> StartDecision {
         let agreement = check_quorum_agreement(&reports[local_url], quorum);
         return agreement.map_or_else(StartDecision::Wait, |()| StartDecision::Rejoin);
     }
+    // Others may have started under an accepted plan, which needs this member to stay stopped.
+    let may_resume = observation.is_disk_current && reports[local_url].accepted_plan.is_none();
     let plan = match plan_recovery(observation) {
         Ok(plan) => plan,
+        Err(Blocker::MissingReports(_)) if may_resume => return StartDecision::Resume,
         Err(blocker) => return StartDecision::Wait(blocker),
     };
     let is_accepted =

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod bolt;
+mod clean_stop;
 mod client;
 mod config;
 mod database;
@@ -17,6 +18,7 @@ mod tests;
 mod trial;
 mod verification;
 mod wal;
+mod witness;
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -119,11 +121,17 @@ impl Supervisor {
         }
     }
 
-    /// Stops etcd, which first hands over its leadership.
+    /// Stops etcd, which first hands over its leadership, and records that a voter's disk is current.
     pub async fn stop(self) {
-        if let Some(mut process) = self.process {
-            // After the timeout, dropping the process kills it.
-            let _ = timeout(STOP_TIMEOUT, terminate_child(&mut process)).await;
+        let Some(mut process) = self.process else { return };
+        let is_voter =
+            matches!(process.try_wait(), Ok(None)) && self.member.has_voted.load(Ordering::Relaxed);
+        // After the timeout, dropping the process kills it.
+        if timeout(STOP_TIMEOUT, terminate_child(&mut process)).await.is_ok()
+            && is_voter
+            && let Err(error) = self.member.record_clean_stop().await
+        {
+            tracing::warn!("cannot record the clean stop of the etcd member: {error:#}");
         }
     }
 }
@@ -179,6 +187,7 @@ impl LocalMember {
                 Ok(false)
             }
             never = self.monitor_disk_latency() => match never {},
+            never = self.run_witness() => match never {},
         }
     }
 

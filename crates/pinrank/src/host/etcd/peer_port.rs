@@ -1,10 +1,12 @@
-//! HTTP on the peer port, where a host serves its [`Report`] while its etcd member is stopped.
+//! HTTP on the peer port, where a host serves its [`Report`] and its [`TicketRequest`] while its etcd
+//! member is stopped.
 //!
 //! Holding that port also proves that the member is not running.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,10 +26,12 @@ use tokio_rustls::TlsAcceptor;
 
 use super::decision::{Member, PeerUrl, Report};
 use super::wal::MemberJson;
+use super::witness::TicketRequest;
 use crate::host::hosts::Address;
 use crate::host::tls::MutualTls;
 
 const REPORT_PATH: &str = "/pinrank/v1/report";
+const TICKET_REQUEST_PATH: &str = "/pinrank/v1/ticket-request";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd reads its whole database to compute a hash.
 const HASH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -38,6 +42,35 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct PeerPort {
     client: reqwest::Client,
     acceptor: Option<TlsAcceptor>,
+}
+
+/// This host's request for a ticket, and the first answer to it.
+#[derive(Clone)]
+pub struct TicketExchange {
+    request: Option<TicketRequest>,
+    answer: Arc<OnceLock<u64>>,
+}
+
+impl TicketExchange {
+    pub fn new(request: Option<TicketRequest>) -> Self {
+        Self { request, answer: Arc::default() }
+    }
+
+    pub fn get_answer(&self) -> Option<u64> {
+        self.answer.get().copied()
+    }
+
+    /// Returns `None` unless `path` has an answer to the request, whose nonce excludes a delayed
+    /// answer to an earlier start.
+    fn receive_answer(&self, path: &str) -> Option<()> {
+        let ticket = path.strip_prefix(&format_answer_prefix(self.request?.nonce))?.parse().ok()?;
+        self.answer.set(ticket).ok()
+    }
+}
+
+/// The ticket follows it.
+fn format_answer_prefix(nonce: u64) -> String {
+    format!("/pinrank/v1/tickets/{nonce}/")
 }
 
 /// The answers of the other hosts.
@@ -75,11 +108,12 @@ impl PeerPort {
             .await
     }
 
-    /// Serves the current value of `report` until the future is dropped.
-    pub async fn serve_report(
+    /// Serves the current value of `report`, and `exchange`, until the future is dropped.
+    pub async fn serve_requests(
         &self,
         listener: &TcpListener,
-        report: watch::Receiver<Report>,
+        report: Option<watch::Receiver<Report>>,
+        exchange: &TicketExchange,
     ) -> Infallible {
         let mut connections = JoinSet::new();
         loop {
@@ -88,11 +122,14 @@ impl PeerPort {
                 sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
-            let (acceptor, report) = (self.acceptor.clone(), report.clone());
+            let (acceptor, report, exchange) =
+                (self.acceptor.clone(), report.clone(), exchange.clone());
             connections.spawn(timeout(REQUEST_TIMEOUT, async move {
                 match acceptor {
-                    Some(acceptor) => answer_request(acceptor.accept(stream).await?, report).await,
-                    None => answer_request(stream, report).await,
+                    Some(acceptor) => {
+                        answer_request(acceptor.accept(stream).await?, report, exchange).await
+                    }
+                    None => answer_request(stream, report, exchange).await,
                 }
             }));
         }
@@ -111,6 +148,15 @@ impl PeerPort {
             }
         }
         inspection
+    }
+
+    pub async fn fetch_ticket_request(&self, url: &str) -> Result<TicketRequest> {
+        self.get_json(url, TICKET_REQUEST_PATH).await
+    }
+
+    pub async fn send_ticket(&self, url: &str, nonce: u64, ticket: u64) -> Result<()> {
+        let request = self.client.put(format!("{url}{}{ticket}", format_answer_prefix(nonce)));
+        Ok(request.send().await.map(drop)?)
     }
 
     /// Returns the membership that the running member at `url` has applied. It needs no quorum.
@@ -143,16 +189,19 @@ impl PeerPort {
 
 async fn answer_request(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    report: watch::Receiver<Report>,
+    report: Option<watch::Receiver<Report>>,
+    exchange: TicketExchange,
 ) -> Result<()> {
     let service = service_fn(|request: Request<_>| {
+        let body = match request.uri().path() {
+            REPORT_PATH => report.as_ref().map(|report| serde_json::to_string(&*report.borrow())),
+            TICKET_REQUEST_PATH => exchange.request.as_ref().map(serde_json::to_string),
+            path => exchange.receive_answer(path).map(|()| Ok(String::new())),
+        };
         // Other members keep sending Raft messages to this port. They retry after this status.
-        let mut response = Response::new(String::new());
-        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
-        std::future::ready(match request.uri().path() {
-            REPORT_PATH => serde_json::to_string(&*report.borrow()).map(Response::new),
-            _ => Ok(response),
-        })
+        let mut refusal = Response::new(String::new());
+        *refusal.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+        std::future::ready(body.map_or(Ok(refusal), |body| body.map(Response::new)))
     });
     Ok(http1::Builder::new()
         .keep_alive(false)

@@ -19,7 +19,7 @@ use super::decision::{
     LogSummary, Member, Observation, PeerUrl, RecoveryPlan, RejoinStep, Report, StartDecision,
     decide_rejoin, decide_start, is_same_membership, list_voters,
 };
-use super::peer_port::PeerPort;
+use super::peer_port::{PeerPort, TicketExchange};
 use super::reservation::Reservations;
 use super::{LocalMember, POLL_INTERVAL, REPLAY_TIMEOUT, wal};
 
@@ -33,11 +33,11 @@ pub(super) struct Launch {
     pub initial_cluster: InitialCluster,
     /// `None` in a new cluster, where etcd chooses the ID.
     pub member_id: Option<u64>,
-    /// In a recovery, the host with the newest log.
+    /// In a recovery, the host with the newest log. After a clean stop, this host.
     pub newest_url: Option<PeerUrl>,
     /// The membership with which etcd starts.
     pub members: Vec<Member>,
-    /// In a recovery, the membership of the newest log.
+    /// The membership in the log of `newest_url`.
     pub newest_members: Option<Vec<Member>>,
 }
 
@@ -47,6 +47,8 @@ enum Permission {
     Learner(Vec<Member>),
     /// The plan, and the membership in the log of each host that has one.
     Recovery(RecoveryPlan, BTreeMap<PeerUrl, Vec<Member>>),
+    /// A witness has confirmed the clean stop.
+    Resume,
 }
 
 impl LocalMember {
@@ -63,10 +65,11 @@ impl LocalMember {
         let database = self.read_disk(&mut report)?;
         let member_id = report.log.as_ref().map(|log| log.member_id);
         let stored_members = report.log.as_ref().map_or(Vec::new(), |log| log.members.clone());
+        let exchange = TicketExchange::new(self.create_ticket_request(&report, database.as_ref()));
         let report = watch::Sender::new(report);
         let permission = tokio::select! {
-            permission = self.wait_for_permission(&report, database) => permission,
-            never = self.peer_port.serve_report(&listener, report.subscribe()) => match never {},
+            permission = self.wait_for_permission(&report, database, &exchange) => permission,
+            never = self.peer_port.serve_requests(&listener, Some(report.subscribe()), &exchange) => match never {},
         };
         drop(listener);
 
@@ -75,7 +78,8 @@ impl LocalMember {
                 let url = plan.resumed_members.first();
                 url.map(|url| (url.clone(), memberships[url].clone())).unzip()
             }
-            _ => (None, None),
+            Permission::Resume => (Some(self.peer_url.clone()), Some(stored_members.clone())),
+            Permission::Learner(_) => (None, None),
         };
         let members = match permission {
             Permission::Recovery(plan, _) if plan.is_bootstrap() => {
@@ -93,7 +97,16 @@ impl LocalMember {
                 });
             }
             Permission::Learner(members) => members,
-            Permission::Recovery(plan, _) if plan.resumed_members.contains(&self.peer_url) => {
+            Permission::Recovery(plan, memberships)
+                if !plan.resumed_members.contains(&self.peer_url) =>
+            {
+                tracing::info!("recovering etcd with an empty log");
+                let members =
+                    timeout(RESUME_TIMEOUT, self.wait_for_resumed_members(&plan, &memberships))
+                        .await;
+                members.context("the other members of the recovery did not start")??
+            }
+            Permission::Recovery(..) | Permission::Resume => {
                 tracing::info!(
                     "recovering etcd from the log in {}",
                     self.config.directory.display()
@@ -106,13 +119,6 @@ impl LocalMember {
                     newest_members,
                     members: stored_members,
                 });
-            }
-            Permission::Recovery(plan, memberships) => {
-                tracing::info!("recovering etcd with an empty log");
-                let members =
-                    timeout(RESUME_TIMEOUT, self.wait_for_resumed_members(&plan, &memberships))
-                        .await;
-                members.context("the other members of the recovery did not start")??
             }
         };
         self.set_data_aside()?;
@@ -134,7 +140,7 @@ impl LocalMember {
 
     /// Describes the disk in `report`. Returns `None` for an empty or damaged disk; one that cannot
     /// be read may be intact, and is an error.
-    fn read_disk(&self, report: &mut Report) -> Result<Option<Database>> {
+    pub(super) fn read_disk(&self, report: &mut Report) -> Result<Option<Database>> {
         let directory = self.config.get_member_directory();
         let read_files = || -> io::Result<Option<(LogSummary, Database)>> {
             let Some(log) = wal::read_log(&directory)? else { return Ok(None) };
@@ -168,6 +174,7 @@ impl LocalMember {
         &self,
         report: &watch::Sender<Report>,
         mut database: Option<Database>,
+        exchange: &TicketExchange,
     ) -> Permission {
         loop {
             let hosts = self.get_hosts();
@@ -199,6 +206,9 @@ impl LocalMember {
                 lost_urls: &lost_urls,
                 quorum: quorum.as_ref().map(|(_, state)| *state),
                 reports: &inspection.reports,
+                is_disk_current: database.is_some()
+                    && exchange.get_answer().is_some()
+                    && !self.is_rejoining.load(Ordering::Relaxed),
             });
             match decision {
                 StartDecision::Rejoin => {
@@ -222,6 +232,10 @@ impl LocalMember {
                     let memberships =
                         reports.filter_map(|(url, report)| Some((url, report.log?.members)));
                     return Permission::Recovery(plan, memberships.collect());
+                }
+                StartDecision::Resume => {
+                    tracing::info!("another host has confirmed the clean stop of this etcd member");
+                    return Permission::Resume;
                 }
                 StartDecision::Wait(blocker) => {
                     let causes =
@@ -268,6 +282,7 @@ impl LocalMember {
                     self.verify_databases(client, false).await?;
                     is_verified = true;
                     self.is_rejoining.store(true, Ordering::Relaxed);
+                    self.delete_clean_stop()?;
                 }
                 RejoinStep::Reserve(id) => reservations.reserve_member(id).await?,
                 RejoinStep::Remove(id) => client.remove_member(id).await?,

@@ -240,6 +240,7 @@ impl LogReader {
             term,
             position,
             snapshot_index: snapshot.index,
+            checksum: self.checksum.unwrap_or_default(),
             members,
             pending_members: membership.members,
         })

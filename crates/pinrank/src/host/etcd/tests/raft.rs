@@ -27,6 +27,8 @@ pub struct Disk {
     pub voted_id: Option<u64>,
     pub entries: Vec<Rc<Entry>>,
     pub commit_count: usize,
+    /// Set from a clean stop until the next start.
+    pub stop_ticket: Option<u64>,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Disk {
         LogSummary {
             cluster_id: Some(self.cluster_id),
             snapshot_index: 0,
+            checksum: 0,
             member_id: self.member_id,
             term: self.term,
             position: self.get_position(),

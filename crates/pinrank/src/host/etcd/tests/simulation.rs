@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use super::raft::{Disk, Entry, Raft};
 use crate::host::etcd::decision::*;
+use crate::host::etcd::witness::{TicketRequest, Witness};
 
 const SEED_COUNT: u64 = 200;
 /// These found faults in earlier designs.
@@ -27,6 +28,10 @@ enum Rule {
     IgnoreDatabases,
     /// A host with the bootstrap marker and no log starts unless it reaches a cluster.
     BootstrapAlone,
+    /// A host trusts the record of a clean stop without its witness.
+    TrustCleanStops,
+    /// A witness keeps its tickets when its member restarts.
+    KeepTickets,
 }
 
 /// The faults of disks that a run draws.
@@ -35,6 +40,8 @@ enum DiskFaults {
     OldOrEmpty,
     /// Also a corrupted database, another cluster's disk, and an image with the bootstrap marker.
     All,
+    /// Like `OldOrEmpty`, with clean stops, to which disks may revert.
+    WithCleanStops,
 }
 
 #[derive(Debug, PartialEq)]
@@ -60,6 +67,9 @@ struct Host {
     /// Set from a disk fault until the member holds every acknowledged entry again.
     has_bad_disk: bool,
     has_bootstrap_marker: bool,
+    witness: Witness,
+    /// The nonce of the report to which a witness has confirmed a ticket.
+    confirmed_nonce: Option<u64>,
 }
 
 struct Simulation {
@@ -129,6 +139,9 @@ impl Simulation {
     fn inject_fault(&mut self) {
         let (index, host_count) = (self.draw_host(), self.hosts.len());
         let bad_disk_count = self.hosts.iter().filter(|host| host.has_bad_disk).count();
+        if self.disk_faults == DiskFaults::WithCleanStops && self.random.random_bool(0.3) {
+            return self.stop_host_cleanly(index);
+        }
         match self.random.random_range(0..12) {
             0..3 => self.raft.sides.fill_with(|| self.random.random_bool(0.35).into()),
             3..5 => self.raft.sides.fill(0),
@@ -148,6 +161,47 @@ impl Simulation {
             }
             _ => {}
         }
+    }
+
+    fn stop_host_cleanly(&mut self, index: usize) {
+        if self.raft.replicas[index].is_running {
+            self.kill_host(index);
+            let (nonce, disk) = (self.random.random(), self.raft.get_disk(index).clone());
+            let request = TicketRequest { nonce, member_id: disk.member_id, ticket: None };
+            let disk = Disk { stop_ticket: self.ask_witnesses(index, request), ..disk };
+            self.hosts[index].backups.push(disk.clone());
+            self.raft.replicas[index].disk = Some(disk);
+        }
+    }
+
+    /// Returns the first answer that arrives.
+    fn ask_witnesses(&mut self, index: usize, request: TicketRequest) -> Option<u64> {
+        let mut first_answer = None;
+        for (peer, host) in self.hosts.iter_mut().enumerate() {
+            if self.raft.replicas[peer].is_running
+                && self.raft.sides[peer] == self.raft.sides[index]
+            {
+                let (url, members) = (&self.urls[index], self.raft.get_disk(peer).get_members());
+                let answer =
+                    host.witness.answer_request(url, request, members, self.random.random());
+                first_answer = first_answer.or(answer.filter(|_| self.random.random_bool(0.8)));
+            }
+        }
+        first_answer
+    }
+
+    /// Returns whether the ticket on the disk is confirmed to `nonce`.
+    fn confirm_ticket(&mut self, index: usize, nonce: u64) -> bool {
+        // A host may decide before a witness has polled it.
+        if let Some(Disk { member_id, stop_ticket: ticket @ Some(_), .. }) =
+            self.raft.replicas[index].disk
+            && self.random.random_bool(0.3)
+            && (self.rule == Rule::TrustCleanStops
+                || self.ask_witnesses(index, TicketRequest { nonce, member_id, ticket }).is_some())
+        {
+            self.hosts[index].confirmed_nonce = Some(nonce);
+        }
+        self.hosts[index].confirmed_nonce == Some(nonce)
     }
 
     fn draw_disk_content(&mut self, index: usize, current_disk: Option<Disk>) {
@@ -304,6 +358,7 @@ impl Simulation {
             return self.start_member(index, Some(index as u64));
         }
         self.publish_digests(index);
+        let is_disk_current = self.confirm_ticket(index, report.nonce);
         let get_state = |leader| {
             let disk = self.raft.get_disk(leader);
             QuorumState { cluster_id: disk.cluster_id, revision: disk.commit_count as u64 }
@@ -314,12 +369,14 @@ impl Simulation {
             lost_urls: &[],
             quorum: leader.map(get_state),
             reports: &self.hosts[index].inspection,
+            is_disk_current,
         });
         let report = self.hosts[index].report.as_mut().unwrap();
         match decision {
             StartDecision::Rejoin => self.rejoin_cluster(index, leader.unwrap()),
             StartDecision::Accept(plan) => report.accepted_plan = Some(plan),
             StartDecision::Recover(plan) if plan.is_bootstrap() => self.has_second_cluster = true,
+            StartDecision::Resume => self.start_member(index, None),
             StartDecision::Recover(_) => report.is_starting = true,
             StartDecision::Wait(
                 Blocker::DifferentClusters(_)
@@ -334,7 +391,7 @@ impl Simulation {
 
     fn publish_digests(&mut self, index: usize) {
         // Without digests a plan needs one inspection less, which the regression seeds depend on.
-        if self.disk_faults == DiskFaults::OldOrEmpty || self.rule == Rule::IgnoreDatabases {
+        if self.disk_faults != DiskFaults::All || self.rule == Rule::IgnoreDatabases {
             return;
         }
         let Host { report: Some(report), inspection, .. } = &mut self.hosts[index] else { return };
@@ -363,6 +420,10 @@ impl Simulation {
             self.raft.replicas[index].disk = Some(Disk { member_id, ..Disk::default() });
         }
         self.raft.replicas[index].is_running = true;
+        self.raft.replicas[index].disk.as_mut().unwrap().stop_ticket = None;
+        if self.rule != Rule::KeepTickets {
+            self.hosts[index].witness = Witness::default();
+        }
         self.hosts[index].initial_members = self.raft.get_disk(index).get_members().to_vec();
         self.hosts[index].newest_index = None;
         self.hosts[index].has_bootstrap_marker = false;
@@ -370,6 +431,8 @@ impl Simulation {
     }
 
     fn rejoin_cluster(&mut self, index: usize, leader: usize) {
+        self.raft.replicas[index].disk.iter_mut().for_each(|disk| disk.stop_ticket = None);
+        self.hosts[index].confirmed_nonce = None;
         let (url, disk) = (self.urls[index].clone(), self.raft.get_disk(leader));
         let state = disk.entries[disk.commit_count - 1].clone();
         let local_member = state.members.iter().find(|member| member.peer_url == url);
@@ -423,6 +486,22 @@ fn five_members_lose_no_entry_and_recover() {
 fn no_member_starts_from_a_wrong_database_or_a_bootstrap_marker() {
     for host_count in [3, 5] {
         assert_eq!(Vec::from_iter(list_failures(Rule::Current, DiskFaults::All, host_count)), []);
+    }
+}
+
+#[test]
+fn clean_stops_and_their_old_disks_lose_no_entry() {
+    for host_count in [3, 5] {
+        let failures = list_failures(Rule::Current, DiskFaults::WithCleanStops, host_count);
+        assert_eq!(Vec::from_iter(failures), []);
+    }
+}
+
+#[test]
+fn the_simulation_catches_tickets_that_outlast_a_start() {
+    for rule in [Rule::TrustCleanStops, Rule::KeepTickets] {
+        let run = |seed| Simulation::run(rule, DiskFaults::WithCleanStops, 3, seed);
+        assert!((0..1000).any(|seed| run(seed) == Err(Failure::LostEntry)));
     }
 }
 

@@ -32,6 +32,7 @@ fn parse_reports(text: &str) -> BTreeMap<PeerUrl, Report> {
             LogSummary {
                 cluster_id: Some(if text.contains('*') { 2 } else { 1 }),
                 snapshot_index: 0,
+                checksum: 0,
                 member_id: text.as_bytes()[0].into(),
                 term,
                 position: LogPosition { term, index },
@@ -53,7 +54,14 @@ fn create_observation<'a>(
     host_urls: &'a [PeerUrl],
     reports: &'a BTreeMap<PeerUrl, Report>,
 ) -> Observation<'a> {
-    Observation { local_url: "a", host_urls, lost_urls: &[], quorum: None, reports }
+    Observation {
+        local_url: "a",
+        host_urls,
+        lost_urls: &[],
+        quorum: None,
+        reports,
+        is_disk_current: false,
+    }
 }
 
 fn describe_decision(observation: Observation) -> String {
@@ -102,6 +110,23 @@ fn a_recovery_needs_the_newest_log_and_exactly_a_quorum() {
             StartDecision::Rejoin
         );
     }
+}
+
+#[test]
+fn a_current_disk_resumes_only_while_no_plan_can_count_on_its_stop() {
+    let host_urls = parse_urls("abc");
+    let decide = |reports, quorum| {
+        let observation = create_observation(&host_urls, reports);
+        decide_start(Observation { quorum, is_disk_current: true, ..observation })
+    };
+    let (own_report, all_reports) =
+        (parse_reports("a:2.9:abc"), parse_reports("a:2.9:abc b:2.10:abc c"));
+    assert_eq!(decide(&own_report, None), StartDecision::Resume);
+    assert_eq!(decide(&own_report, QUORUM), StartDecision::Rejoin);
+    let StartDecision::Accept(plan) = decide(&all_reports, None) else { panic!("no plan") };
+    let mut accepting_report = own_report.clone();
+    accepting_report.get_mut("a").unwrap().accepted_plan = Some(plan);
+    assert!(matches!(decide(&accepting_report, None), StartDecision::Wait(_)));
 }
 
 #[test]
