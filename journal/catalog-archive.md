@@ -32,7 +32,7 @@ Two writers can overlap. An object says what some keys were at one revision, whi
 **Wrong first design:** each snapshot took the next number after those in the store, and a recovery took the highest. A writer that lost the compare-and-swap and then died would have left the highest number on a
 chain that nobody extends. The catalog now names an epoch before any object has it.
 
-An object is written every 2 s even if only the cluster clock has changed. Skipping those needed a second revision in the state and a special case for the clock, and then
+Without writes, an object is written every 2 s even if only the cluster clock has changed. Skipping those needed a second revision in the state and a special case for the clock, and then
 neither `complete_until` nor "is the old cluster still running" could be read from the store. The price is 43,200 small PUTs a day.
 
 ## Recovery is an accepted rollback
@@ -64,11 +64,12 @@ The stress test's script, with its restore replaced by the runbook: 10 hosts in 
 | A retention of 30 s, which lost 4,900 rows and revived 199 before | 1.2 s | 3.0 s | No row lost, **2 revived** |
 | The same again | 0.6 s | 3.9 s | No row lost, **1 revived**: that of version 361, after the reported 360 |
 
-The script kills the hosts right after its last write and allows no loss, so it fails whenever a takedown falls into the last 2 s. That is within the goal, and only a store write before each acknowledgment would
-prevent it. The lag during the loss of the archiving coordinator follows from the election's 4.5 s and was not measured.
+The script kills the hosts right after its last write and allows no loss, so it failed whenever a takedown fell into the last 2 s. That was within the goal, but nothing required the wait.
+The elected writer now keeps its watch open, and takes a step at each write, at most every 100 ms. A new watch for each step would add up to 100 ms, the period in which etcd serves watches from the past.
+Both cases then lost nothing, with the last write archived although it was only 0.3 s and 0.5 s before the kill. The price is up to 10 PUTs and 10 catalog writes a second. It is no guarantee: only a store write before each
+acknowledgment would be one. The lag during the loss of the archiving coordinator follows from the election's 4.5 s and was not measured.
 
 ## Limits
 
 - A watch that catches up reads one etcd member. Damage there could hide a change until the next snapshot, which follows within about 17 minutes unless the catalog is larger than 2 MiB.
 - No delta is written during a snapshot, so a catalog of hundreds of megabytes would exceed the 10 s meanwhile. This was not measured.
-- `status` does not show the archive's lag; only the log does.

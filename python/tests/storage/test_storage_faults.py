@@ -223,6 +223,18 @@ def test_bucket_outage_is_reported_until_it_ends(tmp_path, s3):
 
 
 @needs_minio
+def test_archive_that_falls_behind_is_reported_until_it_catches_up(tmp_path, s3, monkeypatch):
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
+        client = cluster.connect_client()
+        create_table(client, "photos", PHOTOS)
+        wait_until(lambda: not list_causes(client))
+        with monkeypatch.context() as patch:
+            patch.setattr(s3, "should_throttle", lambda _, path: "/pinrank-archive/" in path)
+            wait_until(lambda: list_causes(client) == {"archive_behind"})
+        wait_until(lambda: not list_causes(client))
+
+
+@needs_minio
 def test_outage_of_a_referenced_bucket_is_named_by_reads_and_the_status(tmp_path, s3):
     s3.call("PUT", "/archive/photos/0.jpg", IMAGE)
     rows = replace_column(PHOTOS.slice(0, 1), "image", ["s3://archive/photos/0.jpg"])

@@ -76,6 +76,13 @@ impl ClusterClock {
     }
 }
 
+impl Catalog {
+    /// Returns the last time that a [`ClusterClock`] has stored, which happens about every 2 s.
+    pub async fn read_stored_time_ms(&self) -> Result<u64> {
+        Ok(read_stored_time(self).await?.0 as u64)
+    }
+}
+
 impl LocalClock {
     fn get_elapsed_ms(&self) -> i64 {
         self.origin.elapsed().as_millis() as i64

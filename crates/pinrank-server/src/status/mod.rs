@@ -118,6 +118,8 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
     let blocker = context.tables.storage().find_unknown_nodes_blocker().await?;
     problems.extend(blocker.map(|message| Problem::new_degraded("erasure_blocked", message)));
+    let archive_lag = context.tables.storage().describe_archive_lag().await?;
+    problems.extend(archive_lag.map(|message| Problem::new_degraded("archive_behind", message)));
     let late_feeds = context.tables.list_late_backup_feeds().await?;
     problems
         .extend(late_feeds.iter().map(|message| Problem::new_degraded("backup_behind", message)));

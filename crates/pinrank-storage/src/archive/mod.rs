@@ -4,6 +4,7 @@
 //! It copies keys without decoding them. No file is deleted before the archive has the revision of
 //! its tombstone, so the store has every file that the newest archived revision names.
 
+mod changes;
 mod object;
 mod recovery;
 mod selection;

@@ -1,27 +1,30 @@
 //! Extends the archive. The state of this is in the catalog, so any node can take the next step.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use pinrank_catalog::{
     Catalog, Compare, Event, FormatLevel, KeyRange, KeyValue, Operation, RangeQuery, Revision,
-    Transaction, WatchUpdate, encode_record,
+    Transaction, encode_record,
 };
 use pinrank_core::{ErrorCode, Result};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::changes::{ChangeWatch, select_all_keys};
 use super::is_durable_key;
 use super::object::{ArchiveObject, ArchivedKey, ObjectName, list_objects};
 use crate::context::Context;
 use crate::store::Store;
-use crate::{controller, health};
+use crate::{Storage, controller, health};
 
 const STATE_KEY: &str = "cluster/archive";
-/// With the 4.5 s of an election, the archive stays within 10 s of the catalog.
-const INTERVAL: Duration = Duration::from_secs(2);
-const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// An object follows each write, but at most this often, which bounds the cost of the requests.
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// Without writes, objects only show that the cluster runs.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+/// The promised 10 s, and the intervals of the two stored times that are compared.
+const MAX_LAG: Duration = Duration::from_secs(14);
 /// What reading one more object costs a recovery.
 const OBJECT_OVERHEAD_BYTES: u64 = 4 << 10;
 /// A snapshot follows once the deltas cost more than this and than the last snapshot. So all
@@ -38,6 +41,9 @@ struct ArchiveState {
     snapshot_revision: Revision,
     snapshot_bytes: u64,
     delta_bytes: u64,
+    /// The stored cluster time before the last object of any epoch was read, or the first epoch began.
+    #[serde(default)]
+    cluster_time_ms: u64,
 }
 
 /// What a step must achieve.
@@ -56,10 +62,17 @@ pub(crate) async fn run_when_elected(context: &Context) {
         return std::future::pending().await;
     }
     let archive_until_failure = || async {
-        let mut goal = Goal::NewEpoch;
+        let (mut goal, mut watch) = (Goal::NewEpoch, None);
         loop {
-            let (outcome, ()) = tokio::join!(reach_goal(context, goal), sleep(INTERVAL));
-            outcome?;
+            let start_time = Instant::now();
+            reach_goal(context, goal, &mut watch).await?;
+            sleep_until(start_time + MIN_INTERVAL).await;
+            match &mut watch {
+                Some(watch) => {
+                    drop(timeout_at(start_time + IDLE_INTERVAL, watch.wait_for_write()).await)
+                }
+                None => sleep_until(start_time + IDLE_INTERVAL).await,
+            }
             goal = Goal::Revision(context.catalog.get_revision().await?);
         }
     };
@@ -70,14 +83,14 @@ pub(crate) async fn run_when_elected(context: &Context) {
         if let Err(error) = outcome {
             tracing::warn!(%error, "cannot archive the catalog, so a recovery would lack the last writes");
         }
-        sleep(INTERVAL).await;
+        sleep(IDLE_INTERVAL).await;
     }
 }
 
 /// Returns once the archive has the catalog's `revision`, or if the store is full, which only
 /// deletions can end.
 pub(crate) async fn archive_revision(context: &Context, revision: Revision) -> Result<()> {
-    match reach_goal(context, Goal::Revision(revision)).await {
+    match reach_goal(context, Goal::Revision(revision), &mut None).await {
         Err(error) if error.code == ErrorCode::Overloaded => {
             tracing::warn!(%error, "deleting files that the archive of the catalog may name");
             Ok(())
@@ -88,30 +101,57 @@ pub(crate) async fn archive_revision(context: &Context, revision: Revision) -> R
 
 /// Returns once the archive has no value that was overwritten or deleted up to `revision`.
 pub(crate) async fn replace_archive(context: &Context, revision: Revision) -> Result<()> {
-    reach_goal(context, Goal::Snapshot(revision)).await
+    reach_goal(context, Goal::Snapshot(revision), &mut None).await
 }
 
-async fn reach_goal(context: &Context, goal: Goal) -> Result<()> {
+impl Storage {
+    /// Describes what a recovery would lose, if the archive is further behind than promised.
+    pub async fn describe_archive_lag(&self) -> Result<Option<String>> {
+        let catalog = &self.context.catalog;
+        // In this order, a delay between the reads only shortens the lag.
+        let time_ms = catalog.read_stored_time_ms().await?;
+        let Some(entry) = catalog.get(STATE_KEY).await? else { return Ok(None) };
+        let archived_ms = entry.decode_record::<ArchiveState>()?.cluster_time_ms;
+        let lag = Duration::from_millis(time_ms.saturating_sub(archived_ms));
+        Ok((lag > MAX_LAG).then(|| {
+            format!(
+                "the archive in store {} lacks the catalog's changes of the last {} s",
+                self.context.config.store,
+                lag.as_secs()
+            )
+        }))
+    }
+}
+
+/// It uses and leaves a `watch` that starts at the archive's revision, because etcd takes up to 100 ms
+/// to open one in the past.
+async fn reach_goal(context: &Context, goal: Goal, watch: &mut Option<ChangeWatch>) -> Result<()> {
     let Some(store) = &context.store else { return Ok(()) };
     // Nodes of release 0.2.0 delete files without regard to an archive.
     if context.catalog.read_format_level().await? < FormatLevel::RELEASE_0_3 {
         return Ok(());
     }
     health::verify_shared_store(context).boxed().await?;
-    let outcome = take_steps(&context.catalog, store, goal).boxed().await;
+    let outcome = take_steps(&context.catalog, store, goal, watch).boxed().await;
     outcome.map_err(|error| error.with_context("the archive of the catalog"))
 }
 
-async fn take_steps(catalog: &Catalog, store: &Store, mut goal: Goal) -> Result<()> {
+async fn take_steps(
+    catalog: &Catalog,
+    store: &Store,
+    mut goal: Goal,
+    watch: &mut Option<ChangeWatch>,
+) -> Result<()> {
     loop {
         let time = SystemTime::now();
-        let (listing, history_id) = tokio::try_join!(
+        let (listing, history_id, cluster_time_ms) = tokio::try_join!(
             catalog.read_range(RangeQuery::new(KeyRange::key(STATE_KEY))),
-            controller::read_history_id(catalog)
+            controller::read_history_id(catalog),
+            catalog.read_stored_time_ms()
         )?;
         let entry = listing.entries.first();
-        let mut state: ArchiveState =
-            entry.map(KeyValue::decode_record).transpose()?.unwrap_or_default();
+        let initial_state = ArchiveState { cluster_time_ms, ..Default::default() };
+        let mut state = entry.map(KeyValue::decode_record).transpose()?.unwrap_or(initial_state);
         let store_state = async |state: ArchiveState| {
             let compare =
                 Compare::mod_revision(STATE_KEY, entry.map_or(0, |entry| entry.mod_revision));
@@ -123,13 +163,21 @@ async fn take_steps(catalog: &Catalog, store: &Store, mut goal: Goal) -> Result<
             // The catalog names an epoch before any object does, so the highest one is the current.
             let stored_epoch = list_objects(store).await?.last().map_or(0, |name| name.epoch);
             let epoch = state.epoch.max(stored_epoch) + 1;
-            let is_stored =
-                store_state(ArchiveState { epoch, history_id, ..Default::default() }).await?;
+            let is_stored = store_state(ArchiveState {
+                epoch,
+                history_id,
+                cluster_time_ms: state.cluster_time_ms,
+                ..Default::default()
+            })
+            .await?;
             if is_stored && goal == Goal::NewEpoch {
                 goal = Goal::Revision(listing.revision);
             }
             continue;
         }
+        watch.take_if(|watch| watch.start != state.revision);
+        // It makes no request until it is read.
+        let watch = watch.get_or_insert_with(|| ChangeWatch::new(catalog, state.revision));
         let mut needs_snapshot =
             state.revision == 0 || state.delta_bytes > state.snapshot_bytes.max(MIN_DELTA_BYTES);
         match goal {
@@ -142,7 +190,7 @@ async fn take_steps(catalog: &Catalog, store: &Store, mut goal: Goal) -> Result<
         }
         let delta = match needs_snapshot {
             true => None,
-            false => read_delta(catalog, state.revision, listing.revision).await,
+            false => watch.take_delta(listing.revision).await,
         };
         let (start, (end, keys)) = match delta {
             Some(delta) => (state.revision, delta),
@@ -152,7 +200,7 @@ async fn take_steps(catalog: &Catalog, store: &Store, mut goal: Goal) -> Result<
         let unix_time_ms =
             time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let byte_count = ArchiveObject { unix_time_ms, keys }.write(store, name).await?;
-        state.revision = end;
+        (state.revision, state.cluster_time_ms) = (end, cluster_time_ms);
         if name.is_snapshot() {
             (state.snapshot_revision, state.snapshot_bytes, state.delta_bytes) =
                 (end, byte_count, 0);
@@ -168,40 +216,10 @@ async fn take_steps(catalog: &Catalog, store: &Store, mut goal: Goal) -> Result<
     }
 }
 
-fn select_all_keys() -> KeyRange {
-    // etcd refuses an empty key, and every key starts with a letter.
-    KeyRange::new("!", char::MAX)
-}
-
 async fn read_snapshot(catalog: &Catalog) -> Result<(Revision, Vec<ArchivedKey>)> {
     let listing = catalog.read_range(RangeQuery::new(select_all_keys())).await?;
     let entries = listing.entries.into_iter().filter(|entry| is_durable_key(&entry.key));
     Ok((listing.revision, entries.map(|entry| Event::Put(entry).into()).collect()))
-}
-
-/// Returns the changes after `start`, and a revision of at least `min_end` with which they end.
-/// Returns `None` if the catalog does not deliver them.
-async fn read_delta(
-    catalog: &Catalog,
-    start: Revision,
-    min_end: Revision,
-) -> Option<(Revision, Vec<ArchivedKey>)> {
-    // Each revision changes a key, so this watch reaches `min_end` without another write.
-    let mut updates = catalog.watch_range(select_all_keys(), start + 1);
-    let (mut end, mut keys) = (start, BTreeMap::new());
-    while end < min_end {
-        let WatchUpdate::Events(events) = timeout(WATCH_TIMEOUT, updates.next()).await.ok()??
-        else {
-            return None;
-        };
-        for event in events {
-            end = event.revision();
-            if is_durable_key(event.key()) {
-                keys.insert(event.key().to_owned(), event.into());
-            }
-        }
-    }
-    Some((end, keys.into_values().collect()))
 }
 
 /// Deletes the objects that the snapshot of `state` makes unnecessary.
