@@ -5,6 +5,7 @@ import pytest
 import pinrank
 from support.cluster import Cluster, find_files, wait_until
 from support.data import create_rows, create_table, generate_photos, generate_vectors
+from support.flight import StockClient, commit_write
 
 PHOTOS = generate_photos(200, blob_bytes=100_000)
 DELETED_IDS = PHOTOS["id"].to_pylist()[::2]
@@ -164,3 +165,22 @@ def test_waiting_erasures_name_the_lease_and_leave_the_reserve_after_restarts(fu
     snapshot.release()
     for erasure_id in erasure_ids:
         table.wait_for_erasure(erasure_id, timeout_seconds=120)
+
+
+def test_erasure_that_waited_for_an_upload_names_the_lease_of_an_earlier_one(full_cluster):
+    table = full_cluster.connect_client().open_table("photos")
+    uploader = StockClient(full_cluster.urls[0], full_cluster.token)
+
+    def wait_for_blocker(erasure, text):
+        wait_until(lambda: text in str(table.describe_erasure(erasure["erasure_id"])["blockers"]))
+
+    with table.pin():
+        first_erasure = table.erase(DELETED_IDS)
+        snapshot = table.pin(ttl_seconds=600)
+        upload = uploader.start_write(create_photos(0, 1, 1).schema, mode="upsert", table="other")
+        wait_until(lambda: "open upload" in str(table.collect_garbage()["blockers"]))
+        second_erasure = table.erase([1])
+        wait_for_blocker(second_erasure, "open upload")
+    wait_for_blocker(first_erasure, f"holds version {snapshot.version}")
+    commit_write(*upload)
+    wait_for_blocker(second_erasure, f"holds version {snapshot.version}")

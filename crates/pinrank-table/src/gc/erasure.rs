@@ -66,10 +66,8 @@ impl TableWriter {
         erasures.retain(|erasure| erasure.stage == Stage::Purging);
         let (running, waiting): (Vec<_>, Vec<_>) = (erasures.into_iter())
             .partition(|erasure| task.erasure_ids.contains(&erasure.status.erasure_id));
-        let blockers = running.first().map_or(Vec::new(), |Erasure { status, .. }| {
-            let describe = |blocker| format!("erasure {} goes first: {blocker}", status.erasure_id);
-            status.blockers.iter().map(describe).collect()
-        });
+        let first = running.iter().min_by_key(|erasure| erasure.start_revision);
+        let blockers = first.map_or(Vec::new(), describe_precedence);
         for mut erasure in waiting {
             // The next poll repeats a failed update.
             let _ = erasure
@@ -119,7 +117,9 @@ impl TableWriter {
             let blockers = if index < ready_count { Vec::new() } else { blockers.clone() };
             erasure.update(tables.catalog(), Stage::Purging, blockers).await?;
         }
-        let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
+        let (erasures @ [_, ..], later_erasures) = erasures.split_at_mut(ready_count) else {
+            return Ok(());
+        };
         let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
         let table = TableSelector::with_id(&name, erasures[0].status.table_id);
         let ids = Erasure::read_ids(tables.catalog(), erasures).await?;
@@ -130,6 +130,12 @@ impl TableWriter {
                 let blockers = blocker_updates.borrow_and_update().clone();
                 for erasure in erasures.iter_mut() {
                     // The update after the purge reports a failure that lasts.
+                    let _ =
+                        erasure.update(tables.catalog(), Stage::Purging, blockers.clone()).await;
+                }
+                // Their uploads may have ended, but they cannot start before this purge ends.
+                let blockers = describe_precedence(&erasures[0]);
+                for erasure in later_erasures.iter_mut().filter(|_| !blockers.is_empty()) {
                     let _ =
                         erasure.update(tables.catalog(), Stage::Purging, blockers.clone()).await;
                 }
@@ -261,6 +267,12 @@ impl Tables {
             let _ = erasure.update(self.catalog(), erasure.stage, blockers).await;
         }
     }
+}
+
+/// Returns the blockers of an erasure that waits for the purge of the given one.
+fn describe_precedence(Erasure { status, .. }: &Erasure) -> Vec<String> {
+    let describe = |blocker| format!("erasure {} goes first: {blocker}", status.erasure_id);
+    status.blockers.iter().map(describe).collect()
 }
 
 /// Returns the last of `revisions` that has no blockers, and the blockers of the next one. So an
