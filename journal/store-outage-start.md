@@ -15,8 +15,16 @@ The store's evidence is replaced by that of a running node, which has verified t
 same functions as those of a start, on a second client without the gate.
 
 With MinIO stopped, a restarted coordinator and worker were ready within the 60 s that were watched, and no search or takedown failed. A restarted search node
-ran, but was ready only 2 s after the store's return, because it could not load its segments. It could copy their rows from the other replica. That was not built:
-the patches and their key are in the store too, so it would help only tables that were never updated.
+ran, but was ready only 2 s after the store's return, because it could not load its segments. These options for it were reasoned.
+
+| Source | Verdict |
+| --- | --- |
+| A copy of each file on its own disk | Doubles the disk of every search node, puts value keys there, and helps no container. A running node never reads a new checkpoint, so it would have to poll for them |
+| The workers' caches | Packs evict whatever is not read, and segments are read once |
+| **The memory of the other replicas** | Chosen. It costs nothing while the store is up. Rows, patch values and keys each have a call, because a node keeps them decoded |
+
+It applies only while the gate is closed. The order of a deletion, store first, no longer prevents a refill then, so the node remembers the deleted files and refuses their copies.
+Checkpoints and log entries over 64 KiB still come only from the store.
 
 A store that is only slow must not keep the first node from starting, so the gate closes only if the cluster has members.
 

@@ -226,6 +226,16 @@ impl Storage {
         health::check_upload_access(&self.context).boxed().await
     }
 
+    /// Returns whether the store has been down since this node started, so that every read of it fails.
+    pub fn is_store_deferred(&self) -> bool {
+        self.context.config.store_gate.is_closed()
+    }
+
+    /// Returns this node's client for calls to the others.
+    pub fn rpc_client(&self) -> &RpcClient {
+        &self.context.rpc_client
+    }
+
     /// Returns a clone that serves one table. No other table may ever reference the files that it
     /// uploads: they can be deleted as orphans while the others are unreadable. And its deletion
     /// blockers omit those that concern only other tables.

@@ -12,11 +12,12 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
+import requests
 
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files, is_listening, wait_until
 from support.commands import Importer, create_rows
-from support.data import create_table, generate_photos
+from support.data import QUERIES, create_table, generate_photos
 from support.runbooks import Load, read_rows, run_runbook
 from support.s3 import ACCESS_KEY, S3, SECRET_KEY
 
@@ -147,6 +148,42 @@ def test_node_starts_while_the_store_is_down_and_verifies_it_later(s3, tmp_path)
         load.batches.append(generate_photos(10, first_id=1000))
         restarted_table.upsert(load.batches[-1])
         load.assert_table_complete()
+
+
+@pytest.mark.parametrize("search_memory", ["256MiB", "24MiB"])
+def test_search_nodes_copy_their_rows_while_the_store_is_down(s3, tmp_path, search_memory):
+    options = ["--store=s3://archive/store", f"--search-memory={search_memory}"]
+    with Cluster(tmp_path / "cluster", *options) as cluster:
+        stop_node(cluster, 2)
+        start_node(cluster, 2, "--roles=coordinator,fetch")
+        client = pinrank.connect(cluster.urls[2], cluster.token)
+        rows = generate_photos(40_000, blob_bytes=1)
+        rows = rows.append_column("notes", [[f"{index:0500}" for index in range(len(rows))]])
+        table = create_table(client, "photos", rows)
+        table.compact()
+        table.merge(pa.table({"id": range(0, 900, 3), "caption": ["merged"] * 300}))
+        table.update({"agency_id": 99}, ids=[5, 6])
+        table.take_down([7])
+
+        def read_table():
+            columns = ["caption", "agency_id", "notes", "embedding"]
+            return table.search(QUERIES[0], k=len(rows), columns=columns).to_arrow()
+
+        def restart_search_node(index):
+            stop_node(cluster, index)
+            shutil.rmtree(cluster.data_directory / f"node-{index}/search")
+            start_node(cluster, index)
+            wait_until(lambda: requests.get(f"{cluster.nodes[index]['http']}/readyz").ok)
+
+        wait_until(lambda: not client.get_status()["search"]["blockers"])
+        # Only the other node is left to answer, so it loads the patches.
+        with cluster.pause_nodes(0):
+            expected = read_table()
+        s3.throttle_end_time = float("inf")
+        restart_search_node(0)
+        restart_search_node(1)
+        cluster.kill_node(0)
+        assert read_table() == expected
 
 
 def test_rounds_continue_while_the_store_is_listed(s3, tmp_path):

@@ -26,6 +26,7 @@ pub use self::segments::cache::SearchStatus;
 use self::segments::cache::SegmentCache;
 use self::segments::loader::SegmentLoader;
 use self::segments::patch_loader::PatchLoader;
+use self::segments::peer_copies::{self, PeerCopies};
 use self::service::SearchService;
 use self::service::ownership::OwnershipTracker;
 use self::service::recovery::Recovery;
@@ -56,13 +57,15 @@ impl SearchNode {
         let config = SearchConfig { thread_count: config.thread_count.max(1), ..config };
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
         let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);
-        let loader = SegmentLoader::new(storage.clone(), &config)?;
+        let assignment = AssignmentWatch::new(tables.catalog().clone(), None);
+        let mut loader = SegmentLoader::new(storage.clone(), &config)?;
+        loader.peers = Some(PeerCopies::new(storage.clone(), &membership, assignment.clone()));
         let scheduler = Scheduler::start(&config, &loader.background_budget);
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
         let thread_count = config.thread_count;
         let tracker = Arc::new(OwnershipTracker {
             local_id: membership.local_node().id,
-            assignment: AssignmentWatch::new(tables.catalog().clone(), None),
+            assignment,
             heads: tables.subscribe_heads().await?,
             segments: segments.clone(),
             speed: Arc::new(run_blocking(move || Ok(SpeedMeter::new(thread_count))).await?),
@@ -112,6 +115,7 @@ impl SearchNode {
     /// Adds the handlers for ranking, finding rows, taking rows, preloading and reports.
     pub fn add_routes(&self, router: &mut Router) {
         self.service.add_routes(router);
+        peer_copies::add_routes(router, &self.service.segments, self.service.tables.patch_files());
         let recovery = self.recovery.clone();
         router
             .add(move |request: GetNodeReport| std::future::ready(recovery.create_report(request)));

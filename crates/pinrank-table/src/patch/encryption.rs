@@ -27,6 +27,7 @@ const MAX_CACHED_KEY_COUNT: u64 = 20_000;
 #[derive(Clone)]
 pub(crate) struct ValueKey {
     pub file: FileRef,
+    pub(super) contents: Bytes,
     cipher: Arc<LessSafeKey>,
 }
 
@@ -37,11 +38,15 @@ impl ValueKey {
         Self::decode(upload.write_file(contents.clone()).await?, &contents)
     }
 
-    fn decode(file: FileRef, bytes: &[u8]) -> Result<Self> {
+    pub(super) fn decode(file: FileRef, bytes: &[u8]) -> Result<Self> {
         let key = (bytes.strip_prefix(HEADER))
             .and_then(|key| UnboundKey::new(&AES_256_GCM_SIV, key).ok())
             .ok_or_else(|| Error::data_corrupted("the file is not a key of format version 1"))?;
-        Ok(Self { file, cipher: Arc::new(LessSafeKey::new(key)) })
+        Ok(Self {
+            file,
+            contents: Bytes::copy_from_slice(bytes),
+            cipher: Arc::new(LessSafeKey::new(key)),
+        })
     }
 
     /// Returns the encrypted bytes, followed by their tag.

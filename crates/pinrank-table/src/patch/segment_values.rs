@@ -6,6 +6,7 @@ use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use pinrank_core::{Error, Result, RowIds, TableSchema};
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 
 /// The values that a patch file has for the IDs of one segment. They depend on no version, so they
 /// can be selected before their write commits.
@@ -18,7 +19,7 @@ pub struct SegmentValues {
 }
 
 /// Maps a segment's positions to the rows of a [`SegmentValues::batch`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ValueIndex {
     /// One row applies to every position.
     Constant,

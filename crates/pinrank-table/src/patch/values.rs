@@ -159,6 +159,17 @@ impl PatchFiles {
         self.keys.read_key(&self.storage, file).await
     }
 
+    /// Returns the contents of a key file, if it is cached.
+    pub async fn export_key(&self, file_id: FileId) -> Option<Bytes> {
+        self.keys.0.find_value(file_id).await.map(|key| key.contents)
+    }
+
+    /// Caches the key `file` from `contents`, which another node has exported.
+    pub async fn import_key(&self, file: FileRef, contents: Bytes) -> Result<()> {
+        self.keys.0.insert_value(file.id, ValueKey::decode(file, &contents)?).await;
+        Ok(())
+    }
+
     /// Returns the decoded `values`, and caches their file.
     pub(crate) async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
         match values {

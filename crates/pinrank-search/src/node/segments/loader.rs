@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Weak};
 
+use arrow::array::ArrayRef;
 use foldhash::HashMap;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Error, Result, TableId, TableSchema};
+use pinrank_core::{Error, Result, RowIds, TableId, TableSchema};
 use pinrank_index::QuerySample;
 use pinrank_storage::Storage;
 use pinrank_table::{Segment, SegmentRef, Snapshot};
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::loaded_segment::{LoadedSegment, TableUsage};
 use super::optimizer::OptimizerLimits;
+use super::peer_copies::PeerCopies;
 use super::rows::{FileRows, SegmentRows};
 use crate::SearchConfig;
 use crate::metrics;
@@ -59,6 +61,7 @@ pub(crate) struct SegmentLoader {
     pub background_budget: Arc<BackgroundBudget>,
     pub id_index: Arc<IdIndex>,
     pub optimizer_limits: OptimizerLimits,
+    pub peers: Option<PeerCopies>,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
     urgent_permits: Arc<Semaphore>,
@@ -82,6 +85,7 @@ impl SegmentLoader {
             background_budget: Arc::new(BackgroundBudget::new(config.thread_count)),
             id_index: IdIndex::new(),
             optimizer_limits: OptimizerLimits::new(config),
+            peers: None,
             storage,
             usages: Mutex::default(),
             urgent_permits: Arc::new(Semaphore::new(permit_count)),
@@ -90,6 +94,15 @@ impl SegmentLoader {
             bytes_per_permit: bytes_per_permit.max(1) as u64,
             prepare_allocation: config.prepare_allocation,
         })
+    }
+
+    /// Returns the source of copies, while the store cannot be read.
+    pub fn find_peers(&self) -> Option<&PeerCopies> {
+        self.peers.as_ref().filter(|peers| peers.is_needed())
+    }
+
+    async fn copy_from_peers(&self, segment: &SegmentRef) -> Option<Vec<ArrayRef>> {
+        Box::pin(self.find_peers()?.copy_rows(segment)).await
     }
 
     /// Writes the row file of `source` unless it exists, so that its load needs little memory.
@@ -105,6 +118,10 @@ impl SegmentLoader {
             return Ok(());
         };
         let files = files.get_files(segment.file.id);
+        if let Some(columns) = self.copy_from_peers(&segment).await {
+            return run_load_step(promotion, move || RowFile::write(&files, &schema, &columns))
+                .await;
+        }
         let file = download_segment(&self.storage, &files, segment).await?;
         run_load_step(promotion, move || RowFile::write_segment(&files, &schema, &segment, file))
             .await
@@ -148,6 +165,14 @@ impl SegmentLoader {
         }
         let loaded = match loaded {
             Some(loaded) => loaded,
+            None if let Some(columns) = self.copy_from_peers(&source.segment).await => {
+                let id_column = source.schema.id_column();
+                run_load_step(promotion, move || {
+                    let ids = RowIds::from_array(&columns[id_column]);
+                    create_segment(ids, SegmentRows::Memory(columns.into()))
+                })
+                .await?
+            }
             None => {
                 let segment = source.segment;
                 // The decoder's buffers grow by doubling.

@@ -13,6 +13,7 @@ pub(crate) mod optimizer;
 pub(crate) mod part_segments;
 pub(crate) mod patch_loader;
 pub(crate) mod patches;
+pub(crate) mod peer_copies;
 pub(crate) mod postings;
 pub(crate) mod reservations;
 pub(crate) mod residency;

@@ -9,12 +9,13 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
-use pinrank_table::{PatchFiles, PatchList, SegmentValues, Snapshot};
+use pinrank_table::{PatchFiles, PatchList, PatchValues, SegmentRef, SegmentValues, Snapshot};
 use tokio::sync::Semaphore;
 
 use super::cache::SegmentCache;
 use super::loaded_segment::LoadedSegment;
 use super::patches::PatchPin;
+use super::peer_copies::PeerCopies;
 use crate::node::ids::find_id_rows;
 
 /// Files that are being read take at most this part of the budget. A larger file is read alone.
@@ -49,6 +50,12 @@ impl PatchLoader {
         segments: &[Arc<LoadedSegment>],
         patch_lists: &[PatchList],
     ) -> Result<Vec<PatchPin>> {
+        if let Some(peers) = self.segments.loader.find_peers() {
+            for (segment, patches) in segments.iter().zip(patch_lists) {
+                let Some(entry) = snapshot.find_segment(segment.id) else { continue };
+                Box::pin(self.copy_patches(peers, &entry.segment, segment, patches)).await?;
+            }
+        }
         for patches in patch_lists.iter().filter(|patches| !patches.has_inline_values_loaded()) {
             Box::pin(patches.load_inline_values(&self.files)).await?;
         }
@@ -68,6 +75,34 @@ impl PatchLoader {
             }
             Box::pin(self.load_files(&snapshot.schema, missing)).await?;
         }
+    }
+
+    /// Copies the keys and values of `patches` that this node lacks and `peers` have.
+    async fn copy_patches(
+        &self,
+        peers: &PeerCopies,
+        reference: &SegmentRef,
+        segment: &LoadedSegment,
+        patches: &PatchList,
+    ) -> Result<()> {
+        for patch in patches.iter() {
+            if let PatchValues::Encrypted { key_file, .. } = patch.values
+                && self.files.export_key(key_file.id).await.is_none()
+                && let Some(contents) = peers.copy_key(reference, key_file).await
+            {
+                self.files.import_key(key_file, contents).await?;
+            }
+        }
+        for file in patches.list_value_files() {
+            let _guard = self.get_file_lock(file.id).lock_owned().await;
+            if !segment.patches.retain_values(file.id)
+                && let Some(values) = peers.copy_values(reference, file).await
+            {
+                let byte_count = segment.patches.insert_values(file.id, values);
+                self.segments.charge_patch_bytes(byte_count).await;
+            }
+        }
+        Ok(())
     }
 
     /// Loads each file into the segment whose ID is listed with it, if that segment is loaded.

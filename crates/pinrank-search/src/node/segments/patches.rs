@@ -155,6 +155,14 @@ impl SegmentPatches {
         }
     }
 
+    /// Returns all loaded values of `file_id`. It blocks.
+    pub fn read_values(&self, file_id: FileId) -> Result<Arc<SegmentValues>> {
+        match self.get_location(file_id)? {
+            Location::Memory(values) => Ok(values),
+            Location::File(file) => file.read_values().map(Arc::new),
+        }
+    }
+
     fn get_location(&self, file_id: FileId) -> Result<Location> {
         self.find_location(file_id)
             .ok_or_else(|| Error::unavailable(format!("patch file {file_id} is not loaded")))

@@ -99,6 +99,7 @@ impl FileCache for SearchService {
     }
 
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
+        self.segments.loader.peers.iter().for_each(|peers| peers.record_deletion(file_ids));
         // A query can be the vector of any deleted row, also of a segment on another node.
         self.segments.loader.list_query_samples().iter().for_each(|sample| sample.clear_queries());
         self.filter_masks.slots.remove_slots(file_ids);

@@ -32,7 +32,7 @@ impl Recovery {
     pub async fn run(self: Arc<Self>, is_ready: watch::Sender<bool>) {
         loop {
             while let Err(error) = self.catch_up().await {
-                tracing::debug!(%error, "cannot list the heads of the tables");
+                tracing::debug!(%error, "cannot catch up with the tables");
                 sleep(RETRY_DELAY).await;
             }
             is_ready.send_replace(true);
@@ -71,7 +71,24 @@ impl Recovery {
         };
         timeout(HEAD_TIMEOUT, heads.wait_for(has_latest)).await.ok();
         self.tracker.prepare_routed_segments().await;
+        if self.service.segments.loader.find_peers().is_some() {
+            self.load_all_patches().await?;
+        }
         self.service.update_all_codes(&heads).await;
+        Ok(())
+    }
+
+    /// Without the store, they cannot wait for a request: the peer that has them may restart next.
+    async fn load_all_patches(&self) -> Result<()> {
+        let heads = Vec::from_iter(self.tracker.heads.borrow().values().cloned());
+        for head in heads {
+            for entry in head.segments.iter() {
+                if let Some(segment) = self.service.segments.find_segment(entry.segment.file.id) {
+                    let (segments, patch_lists) = ([segment], [entry.patches.clone()]);
+                    self.service.patch_loader.load_patches(&head, &segments, &patch_lists).await?;
+                }
+            }
+        }
         Ok(())
     }
 }
