@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from datetime import datetime, timezone
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -180,6 +181,88 @@ def test_restore_applies_takedowns_of_a_related_table_with_another_id_type(clust
     run_backup(cluster, "restore", "uuids", location, "--new-name=uuid-copy")
     commit = cluster.client.open_table("uuid-copy").upsert(rows)
     assert commit.barred_ids == ids[:2]
+
+
+def test_restore_has_added_and_dropped_columns(cluster, tmp_path):
+    table = create_table(cluster.client, "columns", ROWS)
+    table.add_vector_column("small", 8, "dot")
+    table.add_columns(blob_columns=["thumbnail"])
+    ids, vectors = range(0, 3000, 2), np.random.default_rng(0).random((1500, 8), np.float32)
+    table.merge({"id": ids, "small": vectors})
+    table.merge(pa.table({"id": ids, "thumbnail": generate_photos(1500, seed=1)["image"]}))
+    table.create_tag("both")
+    table.drop_columns(["image"])
+
+    def read_table(table):
+        nearest = table.search(vectors[0], k=50, vector_column="small", where="small IS NOT NULL")
+        return read_rows(table), read_version(table, tag="both"), nearest.to_arrow()
+
+    for name in ["before-compaction", "after-compaction"]:
+        run_backup(cluster, "create", "columns", tmp_path)
+        table.take_down([len(name)])
+        run_backup(cluster, "restore", "columns", tmp_path, f"--new-name={name}")
+        copy = cluster.client.open_table(name)
+        assert read_table(copy) == read_table(table)
+        copy.compact(purge=True)
+        assert read_table(copy) == read_table(table)
+        table.compact()
+
+
+def test_restore_has_metadata_that_is_stored_in_files(cluster, tmp_path):
+    rows = generate_photos(200_000, blob_bytes=1)
+    table = create_table(cluster.client, "large", rows)
+    table.set_retention(versions=3, seconds=0)
+    table.take_down(range(0, 200_000, 3), reason="expired")
+    table.create_tag("barred")
+    table.merge(pa.table({"id": range(1, 200_000, 3), "caption": rows["caption"][::3]}))
+    table.compact()
+    for row_id in range(2, 30, 3):
+        table.update({"agency_id": 99}, ids=[row_id])
+    table.collect_garbage()
+    run_backup(cluster, "create", "large", tmp_path)
+    table.take_down(range(2, 200_000, 6), reason="later")
+    run_backup(cluster, "restore", "large", tmp_path, "--new-name=large-copy")
+    expected_rows, tagged_rows = read_rows(table), read_version(table, tag="barred")
+    cluster.client.drop_table("large", drop_tags=True)
+    store_path = cluster.data_directory / "store/files"
+    wait_until(lambda: not any((store_path / path.name).exists() for path in list_copies(tmp_path)))
+
+    copy = cluster.client.open_table("large-copy")
+    assert read_rows(copy) == expected_rows
+    assert read_version(copy, tag="barred") == tagged_rows
+    assert [copy.history([row_id])[-1]["reason"] for row_id in (3, 8)] == ["expired", "later"]
+    assert copy.upsert(rows[:4]).barred_ids == [0, 2, 3]
+
+
+def test_backup_and_restore_resume_after_every_node_is_killed(s3, tmp_path):
+    url, rows = "s3://backups/killed", generate_photos(400, blob_bytes=10_000)
+
+    def interrupt_backup(method, request_count, *arguments):
+        """Kill the cluster during a command, once it has sent that many requests for files."""
+        s3.requests.clear()
+        s3.get_delay_seconds = lambda reply_body: 0.2
+        environment = os.environ | cluster.get_environment()
+        with subprocess.Popen([BINARY_PATH, "backup", *arguments], env=environment) as process:
+            wait_until(lambda: count_file_requests(method) >= request_count)
+            cluster.kill_processes()
+            process.kill()
+        s3.get_delay_seconds = lambda reply_body: 0
+        cluster.start_processes()
+
+    def count_file_requests(method):
+        return sum(request[0] == method and "/files/" in request[1] for request in s3.requests)
+
+    with Cluster(tmp_path / "cluster") as cluster:
+        table = create_table(cluster.connect_client(), "photos", rows[:10])
+        for offset in range(10, len(rows), 10):
+            table.upsert(rows[offset : offset + 10])
+        interrupt_backup("PUT", 10, "create", "photos", url)
+        assert list_backups(cluster, url) == []
+        run_backup(cluster, "create", "photos", url)
+        interrupt_backup("GET", 10, "restore", "photos", url, "--new-name=copy")
+        assert cluster.connect_client().list_tables() == ["photos"]
+        run_backup(cluster, "restore", "photos", url, "--new-name=copy")
+        assert_rows_equal(read_rows(cluster.connect_client().open_table("copy")), rows)
 
 
 def test_erased_rows_stay_erased_and_leave_the_location_with_their_backups(cluster, tmp_path):
