@@ -63,3 +63,17 @@ A restored table does not send its takedowns to its source's backups, or a drill
 A lock would not stop a paused pruner. Instead a prune deletes only files that are dead in the table, which stay dead. The remaining race is a backup that read the table before that death. The prune changes a catalog key between
 listing the live files and listing the manifests, and a backup compares that key after writing its manifest. One comparison was not enough: a prune also deletes the manifests of crashed backups, so the backup compares again after its summary.
 Deleting all backups ends the series, and the next one uses a new directory.
+
+## Results
+
+One run of a development build with 3 nodes on 3 cores of a busy machine. The store and the location were directories on one disk, and the table had 10,000 blobs of 50 kB. Rates with more workers or a real bucket were not measured.
+
+| Step | Files copied | Bytes | Seconds |
+| --- | --- | --- | --- |
+| The first backup | 35 | 502 MB | 1.6 |
+| A backup without changes | 0 | 0 | 0.1 |
+| A backup after 100 new rows | 2 | 5.0 MB | 0.2 |
+| A takedown reaches the location, three times | | | 2.4 to 2.9 |
+| A restore | | | 1.2 |
+
+Referenced objects are only verified. A copy would need a restore to write to the owner's bucket or to rewrite each record, whose version names the original object.
