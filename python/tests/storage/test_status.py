@@ -1,6 +1,7 @@
 """The overall state and its causes, in the action, the command line, /readyz and the metrics."""
 
 import json
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -57,6 +58,7 @@ def test_a_killed_node_is_listed_until_it_is_removed(tmp_path):
         assert any(
             node_id in line and "down" in line.split() for line in outcome.stdout.splitlines()
         )
+        assert re.search("^node_down +Restart the node", outcome.stdout, re.MULTILINE)
 
         assert run_command(cluster, "remove-node", node_id).returncode == 0
         assert wait_for_causes(cluster, "healthy", set())["down_nodes"] == []

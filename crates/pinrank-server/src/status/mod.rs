@@ -4,6 +4,7 @@ mod metrics;
 mod node;
 mod problems;
 mod registry;
+mod remedies;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -24,6 +25,7 @@ pub(crate) use self::node::NodeMonitor;
 use self::node::{GetNodeStatus, NodeStatus};
 use self::problems::{Problem, State, find_problems};
 pub(crate) use self::registry::{cancel_drain, declare_node_destroyed, drain_node, remove_node};
+use self::remedies::{Remedy, list_remedies};
 use crate::context::NodeContext;
 
 pub(crate) const NODE_STATUS_METHOD: &str = <GetNodeStatus as pinrank_rpc::Request>::METHOD;
@@ -75,6 +77,7 @@ impl fmt::Display for Summary {
 struct ClusterStatus {
     state: State,
     problems: Vec<Problem>,
+    remedies: Vec<Remedy>,
     cluster_id: ClusterId,
     format_level: FormatLevel,
     catalog_alarms: BTreeSet<String>,
@@ -138,6 +141,7 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     Ok(ClusterStatus {
         search: get_search_replication(context.tables.catalog(), &members).await?,
         state: summary.get_state(),
+        remedies: list_remedies(&problems),
         problems,
         cluster_id: context.cluster_id,
         format_level: context.tables.catalog().read_format_level().await?,

@@ -156,6 +156,7 @@ fn summarize_cluster(status: &Value) -> Value {
     let mut summary = json!({
         "state": status["state"],
         "problems": status["problems"],
+        "remedies": status["remedies"],
         "cluster_id": status["cluster_id"],
         "format_level": status["format_level"],
         "store": storage["store"],
