@@ -3,13 +3,14 @@
 import base64
 import re
 import shutil
+import uuid
 
 import pyarrow as pa
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from support.cluster import wait_until
-from support.data import PHOTOS, create_rows, create_table, generate_vectors
+from support.cluster import Cluster, wait_until
+from support.data import PHOTOS, create_rows, create_table, generate_vectors, replace_column
 from support.oracle import search_rows
 
 CHROMIUM_PATH = shutil.which("chromium")
@@ -439,3 +440,127 @@ def test_photo_is_not_opened_by_back_or_by_a_second_click(page, link, table):
     # The second click of a double click on "Show more" lands on a new card.
     page.locator("#results .open").last.dispatch_event("click", {"detail": 2})
     assert "photo=" not in page.evaluate("location.hash")
+
+
+def test_words_are_whole_and_folded_unless_quoted(page, link, client, table_name):
+    table = create_two_photos(client, table_name, caption=["An ant in Ústí", "A plant & a pot"])
+    table.set_display(caption_column="caption")
+    page.goto(link)
+    for text, expected in [("ant", [1]), ('"ant"', [1, 2]), ("usti AN", [1]), ("a &", [2])]:
+        submit_search(page, text)
+        expect_ids(page, expected)
+
+
+def test_photo_with_the_searched_id_precedes_the_captions(page, link, table):
+    table.set_display(caption_column="caption")
+    table.update({"caption": "Prague, 70"}, where="id < 60 OR id > 89")
+    caption_ids = table.scan(where="caption = 'Prague, 70'").to_arrow()["id"].to_pylist()
+    page.goto(f"{link}&text=70")
+    expect_ids(page, [70, *caption_ids[:48]])
+    page.get_by_text("Show more").click()
+    expect_ids(page, [70, *caption_ids])
+    expect(page.locator("#summary")).to_contain_text("71 of 71")
+    submit_search(page, "70", "id IN (1, 70) -- a comment")
+    expect_ids(page, [70, 1])
+    submit_search(page, "70", "id <> 70")
+    expect_ids(page, caption_ids[:48])
+
+
+@pytest.mark.parametrize(
+    ("ids", "text"),
+    [
+        (pa.array(["007", 'it\'s "7" & #7', "7"]), 'it\'s "7" & #7'),
+        (pa.array(["7", "007", "7.0"]), "007"),
+        (
+            pa.array([uuid.UUID(int=10 + index).bytes for index in range(3)], pa.uuid()),
+            str(uuid.UUID(int=11)).upper(),
+        ),
+    ],
+)
+def test_string_and_uuid_ids_are_found_ranked_and_opened(page, link, client, table_name, ids, text):
+    rows = create_rows(range(3), [[1, 0], [0, 2], [1, 1]], caption=["first", "second", "third"])
+    table = create_table(client, table_name, replace_column(rows, "id", ids))
+    table.set_display(caption_column="caption")
+    page.goto(link)
+    submit_search(page, "third")
+    expect(page.locator(".caption")).to_have_text(["third"])
+    submit_search(page, text)
+    expect(page.locator(".caption")).to_have_text(["second"])
+    page.get_by_text("More like this").click()
+    expect(page.locator(".caption")).to_have_text(["second", "third", "first"])
+    page.locator("#results li:has(.picked) .open").click()
+    expect(page.locator("dialog dd").last).to_have_text("second")
+    expect(page.locator("#history li")).to_contain_text(["create"])
+
+
+def test_error_of_a_filter_beside_words_names_its_own_position(page, link, rights_table):
+    page.goto(link)
+    for where, expected in [
+        ("id = = 1", "Line: 1, Column: 6"),
+        ("id = 1) OR (id = 2", "Column: 7"),
+    ]:
+        submit_search(page, "off", where)
+        expect(page.locator("#error")).to_contain_text(expected)
+
+
+def test_ranking_is_limited_for_each_group(page, link, table):
+    page.goto(f"{link}&like=3")
+    column = page.get_by_label("Group column")
+    expect(column.locator("option")).to_have_text(["(no limit)", "caption", "agency_id"])
+    column.select_option("agency_id")
+    expect(page.locator(".group")).to_have_count(10)
+    page.get_by_label("Photos of each group").fill("2")
+    page.keyboard.press("Enter")
+    ranking = rank_ids(3)
+    agencies = [row_id % 10 for row_id in ranking]
+    ranks = [rank for rank, agency in enumerate(agencies) if agencies[:rank].count(agency) < 2]
+    expect_ids(page, [ranking[rank] for rank in ranks])
+    expect(page.locator(".group")).to_have_text([f"agency_id: {agencies[rank]}" for rank in ranks])
+    page.get_by_text("Stop ranking by similarity").click()
+    expect_ids(page, range(48))
+    expect(column).to_be_hidden()
+    for fields in ["group_by=agency_id", "like=3&group_by=agency_id&group_size=two"]:
+        page.goto(f"{link}&{fields}")
+        expect(page.locator("#error")).to_contain_text("INVALID_ARGUMENT")
+
+
+def test_back_returns_to_the_same_position(page, link, table):
+    page.goto(link)
+    page.get_by_text("Show more").click()
+    similar_link = page.get_by_text("More like this").nth(90)
+    similar_link.scroll_into_view_if_needed()
+    position = page.evaluate("scrollY")
+    similar_link.click()
+    expect_ids(page, rank_ids(90)[:48])
+    assert page.evaluate("scrollY") == 0 < position
+    page.go_back()
+    expect_ids(page, range(96))
+    assert page.evaluate("scrollY") == position
+    page.get_by_text("Show more").click()
+    expect_ids(page, range(100))
+    submit_search(page)
+    expect_ids(page, range(48))
+
+
+def test_history_outlasts_a_takedown_and_needs_the_role_write(client, page, link, rights_table):
+    rights_table.update({"rights_status": "revoked"}, ids=[1])
+    rights_table.take_down([1], reason=MARKUP)
+    page.goto(f"{link}&text=1")
+    page.get_by_text("Open the history of ID 1").click()
+    expect(page.get_by_role("dialog")).to_contain_text("has no photo 1")
+    writes = page.locator("#history li")
+    expect(writes).to_contain_text(["take_down by token", "update by token", "create by token"])
+    expect(writes.first).to_contain_text(MARKUP)
+
+    page.goto(f"/#token={client.create_token('read')['token']}&table={rights_table.name}&photo=2")
+    expect(page.locator("#history-error")).to_contain_text("role write")
+    expect(page.locator("dialog dd")).to_have_count(6)
+    expect(writes).to_have_count(0)
+    expect(page.locator("#leases")).not_to_be_empty()
+
+
+def test_problem_is_shown_with_its_remedy(page, tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.kill_node(2)
+        page.goto(f"{cluster.nodes[0]['http']}/#token={cluster.token}")
+        expect(page.locator("#remedies")).to_contain_text("Restart the node")

@@ -7,6 +7,9 @@ const TIMEOUT_SECONDS = 15;
 /** An error whose remedy is to sign in again. */
 export class AuthenticationError extends Error {}
 
+/** The error of a request that the token's role or tables exclude. */
+export class PermissionError extends Error {}
+
 /** The error of a page whose snapshot is no longer leased. */
 export class ExpiryError extends Error {}
 
@@ -34,6 +37,7 @@ async function postJson(path, body, signal) {
     const result = await response.json();
     signal.throwIfAborted();
     if (response.status === 401) throw new AuthenticationError(result.message);
+    if (response.status === 403) throw new PermissionError(result.message);
     if (response.status === 410) throw new ExpiryError("This result has expired. Search again.");
     if (!response.ok) throw new Error(result.message);
     return result;
@@ -53,6 +57,17 @@ export function callAction(action, body, signal) {
 export async function describeTable(table, signal) {
   const display = { caption_column: null, thumbnail_column: null, image_column: null, rights_column: null };
   return { display, ...(await callAction("describe_table", { table }, signal)) };
+}
+
+/** Returns all recorded writes of one row, and the version from which writes are recorded. */
+export async function readHistory(table, id, signal) {
+  const writes = [];
+  let page = {};
+  do {
+    page = await callAction("list_history", { table, ids: [id], page_token: page.next_page_token }, signal);
+    writes.push(...page.writes);
+  } while (page.next_page_token);
+  return { writes, firstVersion: page.first_version };
 }
 
 export function readRows(table, request, signal) {

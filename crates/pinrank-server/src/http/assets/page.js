@@ -1,22 +1,28 @@
 // Signs in, and keeps the document equal to the view in the URL.
 
-import { AuthenticationError, ExpiryError, callAction, describeTable, readRows } from "./api.js";
-import { createCard, createColumnList, createImages, openBlob } from "./rows.js";
+import { AuthenticationError, ExpiryError, PermissionError, callAction, describeTable, readHistory, readRows } from "./api.js";
+import { PAGE_ROW_COUNT, listGroupColumns, parseId, readFirstPage } from "./query.js";
+import { createCard, createColumnList, createImages, createWriteList, openBlob } from "./rows.js";
 import { deleteToken, getEpoch, getToken, hasOutdatedToken, startEpoch, storeToken } from "./session.js";
 import { clearStatus, showStatus } from "./status.js";
-import { checkFragment, createLink, createRequest, findSearchedId, getView, normalizeLink } from "./view.js";
+import { UNRANKED_FIELDS, checkFragment, createLink, getView, normalizeLink } from "./view.js";
 
 const STATUS_INTERVAL_MS = 10_000;
 const NO_TABLES_MESSAGE = "The cluster has no tables.";
 
 const getElement = (id) => document.getElementById(id);
 const searchFields = getElement("search").elements;
+const groupFields = getElement("groups").elements;
 const dialog = getElement("photo");
 
 /** The controller of the latest request for each part of the page. */
 const controllers = {};
 /** The link of the view in the grid, without its open photo. */
 let gridLink = null;
+/** The IDs in the grid. The row with a searched ID is first, and is not repeated on its page. */
+const shownIds = new Set();
+/** The row count and the scroll position of each grid that was left, by its link. */
+const positions = new Map();
 /** The signal of the status request that has not ended yet. */
 let pendingStatusSignal = null;
 
@@ -47,9 +53,16 @@ async function updatePart(part, errorElement, action) {
 
 function clearGrid(summary) {
   getElement("results").replaceChildren();
+  shownIds.clear();
   getElement("summary").textContent = summary;
-  getElement("next-page").hidden = getElement("leave-ranking").hidden = getElement("display-hint").hidden = true;
-  getElement("leave-ranking").removeAttribute("href");
+  for (const id of ["next-page", "leave-ranking", "absent-photo", "display-hint"]) getElement(id).hidden = true;
+  for (const link of document.querySelectorAll("main .heading a")) link.removeAttribute("href");
+  getElement("absent-photo").replaceChildren();
+}
+
+function leaveGrid() {
+  if (gridLink && shownIds.size > 0) positions.set(gridLink, { rowCount: shownIds.size, top: scrollY });
+  gridLink = null;
 }
 
 function showLogin(isShown) {
@@ -63,7 +76,7 @@ function replaceLink(link) {
 }
 
 function clearPhoto() {
-  for (const element of dialog.querySelectorAll("h2, figure, dl, .error")) element.replaceChildren();
+  for (const element of dialog.querySelectorAll("h2, figure, dl, ol, p")) element.replaceChildren();
 }
 
 /** Removes the token and all that was read with it. The URL keeps its view for the next sign-in. */
@@ -71,11 +84,14 @@ function signOut(message = "") {
   deleteToken();
   Object.keys(controllers).forEach(replaceSignal);
   gridLink = null;
+  positions.clear();
   dialog.close();
   clearPhoto();
   clearGrid("");
   getElement("search").reset();
   searchFields.table.replaceChildren();
+  groupFields.group_by.replaceChildren();
+  getElement("groups").hidden = true;
   clearStatus();
   showLogin(true);
   showError(getElement("error"), message);
@@ -90,20 +106,24 @@ function followOtherTabs() {
   if (hasOutdatedToken()) signOutAndClearView();
 }
 
-/** Appends one page to the grid, and returns its cards. A failure leaves "Show more" as it was. */
-async function appendPage(request, description, subject, signal) {
-  const page = await readRows(description.table, request, signal);
-  const cards = page.rows.map((row) => createCard(row, description));
+/** Appends one page to the grid, and returns its cards. */
+function appendPage(page, description, subject) {
+  const cards = [];
+  for (const row of page.rows) {
+    if (!shownIds.has(row[description.id_column])) cards.push(createCard(row, description));
+    shownIds.add(row[description.id_column]);
+  }
   getElement("results").append(...cards);
-  const [shownCount, rowCount] = [getElement("results").childElementCount, page.row_counts[0]];
+  const [shownCount, rowCount] = [shownIds.size, page.row_counts[0]];
   getElement("summary").textContent =
     `${shownCount.toLocaleString()} of ${rowCount.toLocaleString()} ${subject}, from snapshot version ${page.version}`;
   getElement("next-page").hidden = !page.next_page_token;
   getElement("next-page").onclick = () =>
     updatePart("grid", getElement("error"), async (nextSignal) => {
       try {
-        const nextCards = await appendPage({ page_token: page.next_page_token }, description, subject, nextSignal);
-        nextCards[0]?.querySelector("a").focus();
+        const request = { page_token: page.next_page_token, limit: PAGE_ROW_COUNT };
+        const nextPage = await readRows(description.table, request, nextSignal);
+        appendPage(nextPage, description, subject)[0]?.querySelector("a").focus();
       } catch (error) {
         if (error instanceof ExpiryError) getElement("next-page").hidden = true;
         throw error;
@@ -112,11 +132,21 @@ async function appendPage(request, description, subject, signal) {
   return cards;
 }
 
-async function showGrid(view, signal) {
+function showGroupFields(view, description) {
+  const names = new Set([...listGroupColumns(description), view.group_by].filter(Boolean));
+  const options = [...names].map((name) => new Option(name, name, false, name === view.group_by));
+  groupFields.group_by.replaceChildren(new Option("(no limit)", ""), ...options);
+  groupFields.group_size.value = view.group_size || 1;
+  getElement("groups").hidden = !view.like || names.size === 0;
+}
+
+/** `position` is that of an earlier visit, if Back or Forward has led here. */
+async function showGrid(view, position, signal) {
   clearGrid("Searching…");
   searchFields.text.value = view.text;
   searchFields.where.value = view.where;
-  Object.assign(getElement("leave-ranking"), { href: createLink({ like: "", photo: "" }), hidden: !view.like });
+  if (!view.like) getElement("groups").hidden = true;
+  Object.assign(getElement("leave-ranking"), { href: createLink({ ...UNRANKED_FIELDS, photo: "" }), hidden: !view.like });
   try {
     const { tables } = await callAction("list_tables", {}, signal);
     const table = view.table || tables[0];
@@ -130,14 +160,17 @@ async function showGrid(view, signal) {
       searchFields.table.prepend(new Option(table, table, false, true));
       throw new Error(`This token has no table named "${table}". Choose one from the menu.`);
     }
-    const tableDescription = await describeTable(table, signal);
-    const hasRow = async (id) => (await readRows(table, { ids: [id], columns: [] }, signal)).rows.length > 0;
-    const description = { ...tableDescription, searchedId: await findSearchedId(view, tableDescription, hasRow) };
-    const isRanked = view.like && !description.searchedId;
-    getElement("leave-ranking").hidden = !isRanked;
+    const description = await describeTable(table, signal);
     getElement("display-hint").hidden = Object.values(description.display).some((name) => typeof name === "string");
-    const subject = isRanked ? `best matches for photo ${view.like}` : "photos";
-    await appendPage(createRequest(view, description), description, subject, signal);
+    showGroupFields(view, description);
+    const page = await readFirstPage(view, description, Math.max(PAGE_ROW_COUNT, position?.rowCount ?? 0), signal);
+    appendPage(page, description, view.like ? `best matches for photo ${view.like}` : "photos");
+    scrollTo({ top: position?.top ?? 0 });
+    const photo = parseId(view.text, description);
+    if (photo !== null && shownIds.size === 0) {
+      const textContent = `Open the history of ID ${photo}`;
+      Object.assign(getElement("absent-photo"), { textContent, href: createLink({ photo }), hidden: false });
+    }
   } catch (error) {
     if (!signal.aborted) getElement("summary").textContent = "";
     throw error;
@@ -159,12 +192,22 @@ function openLatestBlob(table, photo, column) {
   });
 }
 
+async function showHistory(table, photo, signal) {
+  try {
+    getElement("history").replaceChildren(...createWriteList(await readHistory(table, photo, signal)));
+  } catch (error) {
+    throw error instanceof PermissionError ? new Error("Only a token with the role write or admin may read it.") : error;
+  }
+}
+
 /** Shows the photo in the latest version, because its rights may have changed since the grid's. */
 async function showPhoto({ table, photo }, signal) {
   getElement("photo-title").textContent = `Photo ${photo}`;
   dialog.showModal();
   table ||= (await callAction("list_tables", {}, signal)).tables[0];
   if (!table) throw new Error(NO_TABLES_MESSAGE);
+  // A photo that was deleted or taken down has only a history.
+  updatePart("history", getElement("history-error"), (historySignal) => showHistory(table, photo, historySignal));
   const [description, { row, version }] = await Promise.all([
     describeTable(table, signal),
     readLatestRow(table, photo, ["*"], signal),
@@ -196,15 +239,19 @@ function showView() {
   if (history.state && history.state.epoch !== getEpoch()) history.replaceState(null, "", location.pathname);
   // The URL may be a new link, which an outdated token must not clear.
   if (hasOutdatedToken()) signOut();
+  // Only an entry that has been shown has a state.
+  const isRevisit = history.state !== null;
   replaceLink(normalizeLink());
   showLogin(!getToken());
   if (!getToken()) return;
 
   const view = getView();
   if (gridLink !== createLink({ photo: "" }) || normalizeLink() !== createLink()) {
-    gridLink = null;
-    updatePart("grid", getElement("error"), (signal) => showGrid(view, signal));
+    leaveGrid();
+    const position = isRevisit ? positions.get(createLink({ photo: "" })) : undefined;
+    updatePart("grid", getElement("error"), (signal) => showGrid(view, position, signal));
   }
+  replaceSignal("history");
   clearPhoto();
   updatePart("photo", dialog.querySelector(".error"), (signal) => (view.photo ? showPhoto(view, signal) : dialog.close()));
 }
@@ -218,8 +265,8 @@ function signIn(token) {
 /** Opens a view. The current view is read again, from the latest version. */
 function openView(changes) {
   const link = createLink(changes);
-  if (link !== location.hash) history.pushState(null, "", link);
-  gridLink = null;
+  history[link === location.hash ? "replaceState" : "pushState"](null, "", link);
+  leaveGrid();
   showView();
 }
 
@@ -232,7 +279,13 @@ getElement("search").onsubmit = (event) => {
   event.preventDefault();
   openView({ text: searchFields.text.value.trim(), where: searchFields.where.value.trim() });
 };
-searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", like: "" });
+searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", ...UNRANKED_FIELDS });
+getElement("groups").onsubmit = (event) => event.preventDefault();
+getElement("groups").onchange = () => {
+  const [column, size] = [groupFields.group_by.value, groupFields.group_size.value];
+  const changes = { group_by: column, group_size: column && size };
+  if (getElement("groups").reportValidity() && createLink(changes) !== createLink()) openView(changes);
+};
 getElement("sign-out").onclick = () => {
   startEpoch();
   signOutAndClearView();
@@ -244,6 +297,8 @@ dialog.onclose = () => {
 getElement("results").onclick = (event) => {
   if (event.detail > 1) event.preventDefault();
 };
+// The browser would restore a position before the grid has its rows.
+history.scrollRestoration = "manual";
 addEventListener("hashchange", showView);
 addEventListener("storage", followOtherTabs);
 // A page that returns from the back-forward cache has missed its storage events.

@@ -1,6 +1,7 @@
 // Renders rows. Table data reaches the document only as text nodes, so it is never parsed as markup.
 
-import { createLink, getCardImageColumn, getView } from "./view.js";
+import { getCardImageColumn, parseId } from "./query.js";
+import { createLink, getView } from "./view.js";
 
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -38,7 +39,8 @@ function createRightsMarks(row, { rights_column: column, usable_values: usableVa
   return [createElement("span", { className: `rights ${isUsable ? "usable" : "unusable"}`, title }, text)];
 }
 
-export function createCard(row, { id_column: idColumn, display, searchedId }) {
+export function createCard(row, description) {
+  const { id_column: idColumn, display } = description;
   const card = document.getElementById("card").content.firstElementChild.cloneNode(true);
   const select = (selector) => card.querySelector(selector);
   const [id, imageUrl] = [row[idColumn], getValue(row, getCardImageColumn(display))];
@@ -49,9 +51,14 @@ export function createCard(row, { id_column: idColumn, display, searchedId }) {
   select(".similar").after(...createRightsMarks(row, display));
 
   const view = getView();
-  if (view.like === String(id)) card.append(createElement("p", { className: "picked" }, "The photo that you picked"));
+  if (view.group_by) {
+    card.append(createElement("p", { className: "details group" }, `${view.group_by}: ${formatText(row[view.group_by])}`));
+  }
+  if (parseId(view.like, description) === id) card.append(createElement("p", { className: "picked" }, "The photo that you picked"));
   select(".open").href = createLink({ photo: id });
-  select(".similar").href = createLink({ like: id, photo: "", text: searchedId ? "" : view.text });
+  // The ID that found this photo would exclude the others from its ranking.
+  const text = parseId(view.text, description) === id ? "" : view.text;
+  select(".similar").href = createLink({ like: id, photo: "", text });
   return card;
 }
 
@@ -78,4 +85,14 @@ export function createColumnList(row, description, onOpen) {
     createElement("dt", {}, name),
     createElement("dd", { dir: "auto" }, formatValue(name, value)),
   ]);
+}
+
+/** Returns an item for each write of a row, the latest first. */
+export function createWriteList({ writes, firstVersion }) {
+  const lines = writes.toReversed().map(({ version, time, operation, token, reason }) => {
+    const author = token ? ` by token ${token}` : "";
+    return `Version ${version}, ${new Date(time).toLocaleString()}: ${operation}${author}${reason ? `: ${reason}` : ""}`;
+  });
+  if (firstVersion > 1) lines.push(`Writes before version ${firstVersion} are not recorded.`);
+  return (lines.length > 0 ? lines : ["No write has named this ID."]).map((line) => createElement("li", {}, line));
 }

@@ -1,6 +1,6 @@
 // The panel with the cluster's state, nodes and replicas, and the table's leases.
 
-import { AuthenticationError, callAction } from "./api.js";
+import { AuthenticationError, PermissionError, callAction } from "./api.js";
 import { createElement } from "./rows.js";
 
 const MAX_PROBLEM_COUNT = 5;
@@ -23,11 +23,12 @@ function describeStorage({ store, replica_count: replicaCount, replication }) {
   ];
 }
 
-function showCluster({ state, problems, nodes, down_nodes: downNodes, storage }) {
+function showCluster({ state, problems, remedies = [], nodes, down_nodes: downNodes, storage }) {
   const shownProblems = problems.slice(0, MAX_PROBLEM_COUNT).map(({ message }) => [message, false]);
   const omittedCount = problems.length - shownProblems.length;
   if (omittedCount > 0) shownProblems.push([`${omittedCount} more problems`, false]);
   showList("state", [[`The cluster is ${state}`, state === "healthy"], ...shownProblems]);
+  document.getElementById("remedies").append(...remedies.map(({ remedy }) => createElement("li", {}, remedy)));
   showList("nodes", [
     ...downNodes.map(({ address }) => [`${address} is down`, false]),
     ...nodes.map(({ address, status }) => [address, status?.problems.length === 0]),
@@ -38,6 +39,7 @@ function showCluster({ state, problems, nodes, down_nodes: downNodes, storage })
 async function describeLeases(table, signal) {
   try {
     const { leases } = await callAction("list_leases", { table }, signal);
+    if (leases.length === 0) return [["None that this token may see"]];
     return leases.map((lease) => [`Version ${lease.version}, ${lease.age_seconds} s old`]);
   } catch (error) {
     return [[`The leases are unknown. ${error.message}`, false]];
@@ -53,7 +55,7 @@ export async function showStatus(table, signal) {
     const [cluster, leases] = await Promise.all([
       // A token that is limited to some tables may not read the cluster's status.
       callAction("get_cluster_status", {}, signal).catch((error) => {
-        if (!error.message.startsWith("PERMISSION_DENIED")) throw error;
+        if (!(error instanceof PermissionError)) throw error;
       }),
       table ? describeLeases(table, signal) : [],
     ]);

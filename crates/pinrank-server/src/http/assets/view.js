@@ -1,12 +1,10 @@
 // A view is what the page shows. It is stored in the URL's fragment, so that Back, a reload and a
 // shared link all show it again.
 
-const PAGE_ROW_COUNT = 48;
-const RANKED_ROW_COUNT = 10 * PAGE_ROW_COUNT;
-const MAX_ID_BYTES = 256;
-const ID_PATTERNS = { integer: /^-?\d+$/, uuid: /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i };
 /** `like` is the row that ranks the others, and `photo` the row that is open. */
-const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
+const VIEW_FIELDS = ["table", "text", "where", "like", "group_by", "group_size", "photo"];
+/** The changes that end a ranking. */
+export const UNRANKED_FIELDS = { like: "", group_by: "", group_size: "" };
 
 /** Returns the current view. An absent field is the empty string. */
 export function getView() {
@@ -38,45 +36,4 @@ export function createLink(changes = {}) {
 export function normalizeLink() {
   const invalidFields = `${new URLSearchParams(listInvalidFields())}`;
   return invalidFields ? `${createLink()}&${invalidFields}` : createLink();
-}
-
-/** Returns the row ID that the view's search text is, or null if the text is caption words. Any text
- * could be a string ID, so there `hasRow` decides. */
-export async function findSearchedId({ text }, { id_type: idType = "integer" }, hasRow) {
-  const isId =
-    idType === "string" ? text && new Blob([text]).size <= MAX_ID_BYTES && (await hasRow(text)) : ID_PATTERNS[idType].test(text);
-  return isId ? text : null;
-}
-
-export function getCardImageColumn(display) {
-  return display.thumbnail_column ?? display.image_column;
-}
-
-/** Returns one SQL condition for each word or quoted phrase of `text`, which is matched literally. */
-function createCaptionConditions(text, column) {
-  const terms = text.replace(/[“”„«»]/g, '"').match(/"[^"]*"?|[^\s"]+"?/g) ?? [];
-  return terms.map((term) => {
-    if (!column) throw new Error("This table declares no caption column. Enter a photo ID or a SQL filter.");
-    const pattern = term.replaceAll('"', "").trim().replace(/[!%_]/g, "!$&");
-    // Keyboards and captions have both forms of the apostrophe.
-    const spellings = new Set([pattern, pattern.replaceAll("’", "'"), pattern.replaceAll("'", "’")]);
-    const conditions = [...spellings].map(
-      (spelling) => `"${column.replaceAll('"', '""')}" ILIKE '%${spelling.replaceAll("'", "''")}%' ESCAPE '!'`,
-    );
-    return `(${conditions.join(" OR ")})`;
-  });
-}
-
-/** Returns the read request for the first page of `view`. */
-export function createRequest(view, { display, searchedId: id }) {
-  const conditions = id ? [] : createCaptionConditions(view.text, display.caption_column);
-  if (view.where) conditions.unshift(conditions.length > 0 ? `(${view.where})` : view.where);
-  const selection =
-    id ? { ids: [id] } : view.like ? { vector_ids: [view.like], k: RANKED_ROW_COUNT } : { scan: true };
-  return {
-    ...selection,
-    where: conditions.join(" AND ") || undefined,
-    columns: [display.caption_column, getCardImageColumn(display), display.rights_column].filter(Boolean),
-    limit: PAGE_ROW_COUNT,
-  };
 }
