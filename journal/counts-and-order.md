@@ -17,3 +17,14 @@ The alternatives were rejected by reasoning, and have no measurements.
 A ranking tolerates repeated hits, but a count does not. That is why it has its own coverage rule, and a test whose nodes are delayed for about as long as a hedge takes.
 
 Nodes of two releases compare each other's sort keys, and Arrow does not promise a stable row format. A test pins the bytes, so an upgrade of Arrow that changes them fails it.
+
+## Results
+
+Medians in milliseconds at 20,000 and 2M rows, on an [overloaded machine](../docs/queries.md#speed):
+
+| | On the node | By a scan of the column |
+| --- | --- | --- |
+| Count of each agency | 3.7, 55 | 18, 525 |
+| Newest 50 | 3.3, 11 | 16, 470 |
+
+A count still hashes each row's string. Counting on filter codes would avoid that, and is not built.

@@ -30,3 +30,16 @@ A group travels as 32 bytes: its sort key, or the BLAKE3 hash of a longer one. N
 - A ranking with groups cannot be [advanced](advanced-rankings.md) to a newer version: a delete can admit a row that was skipped and never returned. It is ranked again.
 - A plan takes its row counts from a count of the filter's matches, without a ranking. That shortcut was written at the same time, merged without a
   conflict, and would have promised `k` rows where the groups admit fewer. A search with groups does not use it.
+
+## Results
+
+[Queries](../docs/queries.md#speed) has the times, from an overloaded machine. Two of each shoot took 1.2 plain searches at 20,000 rows and 1.3 at 2M. The goal is
+missed at 2M for 300 skewed agencies (1.7), and inside a burst of 40,000 frames (2.2 searches of that burst), which needs a second scan and a mask.
+
+The plain search gained one untaken branch for each merged hit. Two clusters of two nodes, with 200,000 rows, took turns; the earlier build was several commits older. The nodes' CPU time
+in µs a query shows no difference beyond the noise, which is about 25%:
+
+| | Before | After |
+| --- | --- | --- |
+| Top 50 with a new date filter | 3,090, 3,040, 3,930, 2,420 | 2,450, 3,050, 3,690, 3,040 |
+| 100 × top 1,000 | 660, 610, 710, 660 | 570, 820, 570, 620 |

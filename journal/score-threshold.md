@@ -12,3 +12,5 @@ for a result of 2,560 rows, because limits and memory follow `k`.
 
 The others were rejected by reasoning. All steps read one snapshot. Memory is reserved before each step, for the rows found so far and the most that the step can add.
 It needs nothing new from search nodes, so it also works during an upgrade.
+
+At 2M rows on an overloaded machine, a search took 6.8 ms. All rows from a score of 0.8 took 6.5 ms, and all from 0.5 took 32 ms.

@@ -25,3 +25,8 @@ diacritics and the points of Hebrew and Arabic go. Symbols become separators bef
 
 The parser merges the equality tests of one column under `OR`, and their negations under `AND`, into one set. All of them are unknown in the same rows, so the three
 truth values are kept. Up to 8 tests of numbers stay apart, because they run as ranges on [filter codes](filter-codes.md), which need no dictionary.
+
+## Results
+
+At 2M rows on an overloaded machine, a search with two new words took 6.8 ms, one with a date range 9.1 ms, and one with `ILIKE` 451 ms. 1,000 IDs took 17 ms with `OR` and
+14 ms with `IN`. [Queries](../docs/queries.md#speed) has the ranges. The cost is the first use: 18 s there, because the build yields to all other work.

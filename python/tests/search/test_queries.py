@@ -16,6 +16,7 @@ from pinrank import aio
 from support.cluster import BINARY_PATH, Cluster, wait_until
 from support.data import PHOTOS, QUERIES, create_rows, create_table, get_ids, replace_column
 from support.http import post_search
+from support.ids import ID_COUNT, convert_rows
 from support.oracle import assert_rows_equal, search_rows
 
 # Commits of this size go to different shards.
@@ -271,6 +272,26 @@ def test_asyncio_partitions_and_blobs(cluster, client, table):
         assert await reader.count_rows("id IN (1, 2, 12)", group_by="agency_id") == {2: 2, 1: 1}
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("id_type", ["string", "uuid"])
+def test_other_ids_break_ties_like_integers(client, table_name, id_type):
+    random = np.random.default_rng(3)
+    rows = generate_rows(random, random.permutation(ID_COUNT), dimension=2)
+    table = create_table(client, table_name, convert_rows(id_type, rows[:700]))
+    table.upsert(convert_rows(id_type, rows[700:]))
+    queries = [[1, 1], [0, 1]]
+    ranking = search_rows(rows, queries, len(rows))
+    for result, expected in [
+        (table.search(queries, 300, group_by="shoot"), limit_groups(ranking, "shoot", 1, 300)),
+        (table.search(queries, min_score=3), ranking.filter(pc.field("_score") >= 3)),
+        (
+            table.scan(order_by="agency", limit=20),
+            rows.sort_by([("agency", "ascending"), ("id", "ascending")])[:20],
+        ),
+    ]:
+        assert get_ids(result.to_arrow()) == get_ids(convert_rows(id_type, expected))
+    assert list(table.count_rows(group_by="agency").items()) == count_values(rows, "agency")
 
 
 def test_floats_form_the_groups_of_a_predicate(client, table_name):
