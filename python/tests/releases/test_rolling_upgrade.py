@@ -177,10 +177,12 @@ def test_queries_that_need_new_search_nodes_are_refused_until_finalization(clust
         ("count_by", lambda: table.count_rows(group_by="agency_id")),
         ("match", lambda: table.search(QUERIES, where="match(caption, 'photo')")),
         ("match", lambda: table.count_rows("match(caption, 'photo')")),
-        ("match", lambda: table.delete(where="match(caption, 'photo')")),
     ]:
         with pytest.raises(pinrank.InvalidArgumentError, match=f"{feature} .*upgrade finalize"):
             send_request()
+    # A write is forwarded to the table's coordinator, which may be of either release.
+    with pytest.raises(pinrank.InvalidArgumentError, match=r"'match' is not|upgrade finalize"):
+        table.delete(where="match(caption, 'photo')")
     result = table.search(QUERIES, min_score=-1e9).to_arrow()
     assert_rows_equal(result, search_rows(PHOTOS, QUERIES, len(PHOTOS)))
 
