@@ -58,6 +58,7 @@ const REMEDIES: &[(&str, &str)] = &[
         "replicas_unknown",
         "Wait. If it lasts, look for `a reconciliation round failed` in the coordinators' logs",
     ),
+    ("archive_behind", "Restore the coordinators' write access to the store, or free space in it"),
     (
         "backup_behind",
         "Remove the cause in the message, or give up the location with `pinrank backup prune --keep 0`",
