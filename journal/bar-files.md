@@ -71,7 +71,12 @@ With separate roles and 20 million bars, a new coordinator's first upsert took 4
 **200 million was not measured.** Three clients added 180 million in 111 s, but compaction had not caught up 160 s later, when the run's time ended. Its steps took 1.4 s
 throughout. Meanwhile the backlog is in the snapshot: the coordinator had 4 GB and the search node 1.4 GB. Nothing slows a bulk takedown, because a takedown must not wait.
 
+## Importing them
+
+`import` held the bars of the export, the target and each related table in hash sets. Asking the server about each page would need no memory, but in a resumed import every ID is barred
+already, and each hit reads a block. So the lists go to temporary files, divided by the hash of the ID into partitions of a million, and the old plan runs on one partition at a time.
+If the target has rows, all partitions are checked before the first is written.
+
 ## What remains
 
 - A write with many barred IDs reads a block for each, unless they are adjacent or cached. A feed with millions of them, in random order, reads more than the whole list.
-- `import` holds all bars of an export in the memory of the command.

@@ -162,3 +162,27 @@ def test_many_takedowns_survive_a_drop_and_a_restart(tmp_path, is_readable):
             for path, data in contents.items():
                 path.write_bytes(data)
         assert list_ids(restore_table(importer, "", "first")) == [0, 1]
+
+
+def test_takedowns_of_several_partitions_are_checked_before_any_is_restored(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        client = cluster.connect_client()
+        importer = Importer(cluster, client, "photos", tmp_path)
+        table = client.create_table("photos", create_rows(range(6)), vector_column="embedding")
+        table.take_down(range(10, 600_010), reason="expired")
+        importer.run_command("export", "photos", "first")
+        table.take_down([3], reason="court order")
+        # The export and its table list 1.2 million IDs together, which are two partitions.
+        other = client.create_table("photos-b", create_rows([0]), vector_column="embedding")
+        for row_id in range(10, 14):
+            other.upsert(create_rows([row_id]))
+            message = importer.run_command("import", "photos-b", "first", expected_status=1)
+            assert f"the export bars ID {row_id}," in message
+            assert other.list_takedowns()["id_count"] == 0
+            other.delete([row_id])
+        other.take_down([20], reason="earlier")
+        assert list_ids(restore_table(importer, "-b", "first")) == [0, 1, 2, 4, 5]
+        assert other.list_takedowns()["id_count"] == 600_001
+        takedowns = other.list_takedowns([3, 20, 21])["takedowns"]
+        reasons = {row_id: entry["reason"] for entry in takedowns for row_id in entry["ids"]}
+        assert reasons == {3: "court order", 20: "earlier", 21: "expired"}

@@ -6,9 +6,7 @@ use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::encode_arrow_schema;
 use parquet::file::metadata::{FileMetaData, KeyValue};
-use pinrank_core::api::{
-    SourceVersions, TableDescription, TableDisplay, TakedownInfo, VectorColumnDefinition,
-};
+use pinrank_core::api::{SourceVersions, TableDescription, TableDisplay, VectorColumnDefinition};
 use pinrank_core::{Metric, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -101,11 +99,10 @@ impl ExportMetadata {
 
     /// Returns the exported table and its sources, each with the version through which
     /// `takedowns`, the export's own, cover it.
-    pub fn list_sources(&self, takedowns: &[TakedownInfo]) -> SourceVersions {
+    pub fn list_sources(&self, last_takedown_version: u64) -> SourceVersions {
         // The takedowns were listed after the rows' version was pinned.
-        let versions = takedowns.iter().map(|takedown| takedown.version);
         let version =
-            if self.format_version == 1 { 0 } else { versions.fold(self.version, u64::max) };
+            if self.format_version == 1 { 0 } else { self.version.max(last_takedown_version) };
         self.sources.clone().into_iter().chain([(self.table_id, version)]).collect()
     }
 

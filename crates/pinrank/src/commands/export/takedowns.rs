@@ -3,19 +3,18 @@
 //! It lies beside the parts of a directory, and inside a single-file export, where no reader looks.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Seek};
 use std::iter::repeat_n;
 use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array};
 use arrow::datatypes::UInt64Type;
-use bytes::Bytes;
 use futures::TryStreamExt;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::Compression;
@@ -24,7 +23,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::reader::Length;
 use pinrank_client::Table;
 use pinrank_core::api::TakedownInfo;
-use pinrank_core::{IdType, RowIds, RowIdsBuilder};
+use pinrank_core::{IdType, RowIds};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -40,7 +39,7 @@ pub const TAKEDOWN_FILE_NAME: &str = "_takedowns";
 const RANGE_KEY: &str = "pinrank.takedowns_range";
 /// That JSON itself, in format 2.
 const JSON_KEY: &str = "pinrank.takedowns";
-const BATCH_ROW_COUNT: usize = 8192;
+const BATCH_ROW_COUNT: usize = 65_536;
 
 /// Identifies the takedown file. An export has none if `id_count` is 0.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,79 +96,84 @@ pub(super) fn embed_takedown_file(
     Ok(())
 }
 
-/// Returns the takedowns of `export`, of which `part` is a file. Format 1 has none.
-pub fn read_takedowns(export: &ExportMetadata, part: &InputFile) -> Result<Vec<TakedownInfo>> {
+/// Passes the takedowns of `export`, of which `part` is a file, to `add_page`. Format 1 has none.
+pub fn read_takedowns(
+    export: &ExportMetadata,
+    part: &InputFile,
+    mut add_page: impl FnMut(&[TakedownInfo]) -> Result<()>,
+) -> Result<()> {
     const OMITTED_MESSAGE: &str = "it was made with --omit-takedowns";
     let file = part.open()?;
     let metadata = ParquetMetaDataReader::new().parse_and_finish(&file)?;
     let footer = metadata.file_metadata();
     let range = find_entry(footer, RANGE_KEY).map(serde_json::from_str::<Range<u64>>);
     match (export.format_version, range.transpose().context(RANGE_KEY)?) {
-        (1, _) => Ok(Vec::new()),
+        (1, _) => Ok(()),
         (2 | 3, None) => {
             let json = find_entry(footer, JSON_KEY).context(OMITTED_MESSAGE)?;
-            serde_json::from_str(json).context(JSON_KEY)
+            add_page(&serde_json::from_str::<Vec<_>>(json).context(JSON_KEY)?)
         }
-        (3, Some(range)) if range.end.checked_sub(range.start) == Some("[]".len() as u64) => {
-            Ok(Vec::new())
-        }
+        (3, Some(range)) if range.end.checked_sub(range.start) == Some("[]".len() as u64) => Ok(()),
         (3, Some(range)) => {
-            serde_json::from_slice(&read_range(&file, footer, range)?).context(RANGE_KEY)
+            check_embedded_range(&file, footer, &range)?;
+            add_page(
+                &serde_json::from_slice::<Vec<_>>(&file.read_range(range)?).context(RANGE_KEY)?,
+            )
         }
         (_, range) => {
             let summary = export.takedowns.as_ref().context(OMITTED_MESSAGE)?;
             if summary.id_count == 0 {
-                return Ok(Vec::new());
+                return Ok(());
             }
             let path = part.path.with_file_name(TAKEDOWN_FILE_NAME);
-            let bytes = match range {
-                Some(range) => read_range(&file, footer, range)?,
+            let copy = match range {
+                Some(range) => {
+                    check_embedded_range(&file, footer, &range)?;
+                    copy_range(&file, range)?
+                }
                 None => {
-                    (part.open_sibling(&path).and_then(|file| Ok(file.read_range(0..file.len())?)))
+                    (part.open_sibling(&path).and_then(|file| copy_range(&file, 0..file.len())))
                         .with_context(|| path.display().to_string())?
                 }
             };
             ensure!(
-                blake3::hash(&bytes).to_string() == summary.blake3,
+                blake3::Hasher::new().update_reader(&copy)?.finalize().to_string()
+                    == summary.blake3,
                 "{} is damaged or belongs to another export: it does not match the checksum in the part",
                 path.display()
             );
-            decode_takedown_file(bytes.into())
+            let mut batches = ParquetRecordBatchReader::try_new(copy, BATCH_ROW_COUNT)?;
+            batches.try_for_each(|batch| add_page(&decode_batch(&batch?)?))
         }
     }
 }
 
-fn read_range(file: &Contents, footer: &FileMetaData, range: Range<u64>) -> Result<Vec<u8>> {
-    if !is_written_by_export(footer) {
-        bail!("another program has rewritten the file without them");
-    }
-    Ok(file.read_range(range)?)
+fn check_embedded_range(file: &Contents, footer: &FileMetaData, range: &Range<u64>) -> Result<()> {
+    ensure!(is_written_by_export(footer), "another program has rewritten the file without them");
+    Ok(file.check_range(range)?)
 }
 
-fn decode_takedown_file(bytes: Bytes) -> Result<Vec<TakedownInfo>> {
-    let mut takedowns = Vec::<(u64, String, RowIdsBuilder)>::new();
-    for batch in ParquetRecordBatchReader::try_new(bytes, BATCH_ROW_COUNT)? {
-        let batch = batch?;
-        let id_type =
-            batch.column_by_name("id").and_then(|ids| IdType::from_data_type(ids.data_type()));
-        let schema = create_batch(id_type.unwrap_or_default(), &[])?.schema();
-        ensure!(batch.schema().fields() == schema.fields(), "the takedowns have unknown columns");
-        let ids = RowIds::from_array(&batch["id"]);
-        let versions = batch["version"].as_primitive::<UInt64Type>().values();
-        for (id, &version, reason) in
-            izip!(ids.iter(), versions, batch["reason"].as_string::<i32>())
-        {
-            let reason = reason.unwrap_or_default();
-            if takedowns.last().is_none_or(|last| (last.0, &*last.1) != (version, reason)) {
-                takedowns.push((version, reason.into(), RowIdsBuilder::default()));
-            }
-            takedowns.last_mut().expect("it is not empty").2.push(id);
-        }
-    }
-    let finish_takedown = |(version, reason, ids): (_, _, RowIdsBuilder)| TakedownInfo {
+/// Returns a temporary file, so that the bytes that are decoded are those that were checked.
+fn copy_range(file: &Contents, range: Range<u64>) -> Result<File> {
+    let mut copy = tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?;
+    std::io::copy(&mut file.with_read_ahead(range.end).open_range(range), &mut copy)?;
+    copy.rewind()?;
+    Ok(copy)
+}
+
+fn decode_batch(batch: &RecordBatch) -> Result<Vec<TakedownInfo>> {
+    let id_type =
+        batch.column_by_name("id").and_then(|ids| IdType::from_data_type(ids.data_type()));
+    let schema = create_batch(id_type.unwrap_or_default(), &[])?.schema();
+    ensure!(batch.schema().fields() == schema.fields(), "the takedowns have unknown columns");
+    let ids = RowIds::from_array(&batch["id"]);
+    let versions = batch["version"].as_primitive::<UInt64Type>().values();
+    let groups = izip!(ids.iter(), versions, batch["reason"].as_string::<i32>())
+        .chunk_by(|&(_, &version, reason)| (version, reason.unwrap_or_default()));
+    let takedowns = groups.into_iter().map(|((version, reason), rows)| TakedownInfo {
         version,
-        reason,
-        ids: ids.finish(),
-    };
-    Ok(takedowns.into_iter().map(finish_takedown).collect())
+        reason: reason.into(),
+        ids: rows.map(|row| row.0).collect(),
+    });
+    Ok(takedowns.collect())
 }

@@ -67,11 +67,16 @@ impl Contents {
     }
 
     /// Fails unless the file has all of `range`.
-    pub fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn check_range(&self, range: &Range<u64>) -> io::Result<()> {
         if range.start > range.end || range.end > self.length {
             let message = format!("the file has {} bytes, and lacks {range:?}", self.length);
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
         }
+        Ok(())
+    }
+
+    pub fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.check_range(&range)?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         self.open_range(range).read_exact(&mut bytes).and(Ok(bytes))
     }

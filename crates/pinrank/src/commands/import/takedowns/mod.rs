@@ -1,26 +1,28 @@
 //! Restores the takedowns that apply to an export, before any of its rows is written.
 
+mod bar_plan;
 mod sources;
+mod spool;
 
-use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use pinrank_client::{Client, Snapshot, Table};
-use pinrank_core::api::{
-    ExtendLineage, Lineage, MAX_LISTED_IDS, TableDescription, TakeDown, TakedownInfo,
-};
-use pinrank_core::{ErrorCode, IdType, RowId, RowIdRef, RowIds};
+use pinrank_core::api::{ExtendLineage, Lineage, RelatedTable, TableDescription};
+use pinrank_core::{ErrorCode, IdType, RowId, RowIdRef};
+use tokio::task::block_in_place;
 
-use self::sources::{ExportTakedowns, describe_table};
+use self::bar_plan::BarPlan;
+use self::sources::{ExportTakedowns, describe_table, spool_takedowns};
+use self::spool::{TakedownSpool, hash_id};
 use crate::commands::input::InputFile;
 use crate::commands::output::print_message;
 
-/// Each reason needs its own write, and concurrent writes share a commit.
-const CONCURRENT_WRITE_COUNT: usize = 64;
+/// The takedowns are restored in partitions of about this many IDs, which bounds the memory.
+const PARTITION_ID_COUNT: u64 = 1 << 20;
 
 /// Returns the takedowns that apply to each export that `files` belong to. It writes nothing.
 pub(super) async fn collect_takedowns(
@@ -70,40 +72,54 @@ async fn restore_export(
 ) -> Result<usize> {
     let ExportTakedowns { exported, mut sources, related, is_target_related, is_omitted } =
         takedowns;
-    let mut plan = BarPlan { id_type, ..BarPlan::default() };
-    if !exported.is_empty() || related.iter().any(|(_, takedowns)| !takedowns.is_empty()) {
-        plan.barred_ids = list_barred_ids(table).await?.0;
+    let id_count = exported.id_count + related.iter().map(|(_, spool)| spool.id_count).sum::<u64>();
+    let existing = match id_count {
+        0 => TakedownSpool::default(),
+        _ => spool_takedowns(table, None, 0).await?,
+    };
+    let partition_count = (id_count + existing.id_count).div_ceil(PARTITION_ID_COUNT);
+    let divide_ids =
+        |spool: TakedownSpool| block_in_place(|| spool.divide_ids(id_type, partition_count));
+    let related =
+        related.into_iter().map(|(source, spool)| anyhow::Ok((source, divide_ids(spool)?)));
+    let lists = TakedownLists {
+        existing: divide_ids(existing)?,
+        exported: divide_ids(exported)?,
+        related: related.try_collect()?,
+        is_target_related,
+    };
+    let create_outcomes = || vec![SourceOutcome::default(); lists.related.len()];
+    let rows = (id_count > 0 && snapshot.scan().count_rows().await? > 0).then_some(snapshot);
+    // Every refusal precedes the first write.
+    for partition in (1..partition_count).filter(|_| rows.is_some()) {
+        lists.plan_partition(rows, partition, &mut create_outcomes()).await?;
     }
-    let existing_count = plan.barred_ids.len();
-    if let Some(id) = plan.add_takedowns(snapshot, exported).await?.first() {
-        bail!("the export bars ID {id}, {ROW_CONFLICT_ADVICE}");
+    let (mut outcomes, mut id_count, mut digest) = (create_outcomes(), 0, 0);
+    for partition in 0..partition_count {
+        let plan = lists.plan_partition(rows, partition, &mut outcomes).await?;
+        plan.write_takedowns(client, snapshot).await?;
+        id_count += plan.barred_ids.len();
+        digest = add_to_digest(digest, plan.barred_ids.iter().map(RowId::as_ref));
     }
-    let mut messages = Vec::new();
-    for (source, takedowns) in related {
-        let last_version = takedowns.first().map_or(0, |takedown| takedown.version);
-        let (previous_count, name) = (plan.barred_ids.len(), describe_table(&source));
-        let version = sources.entry(source.table_id).or_default();
-        match &plan.add_takedowns(snapshot, takedowns).await?[..] {
-            [] => *version = last_version.max(*version),
-            // Like any takedown in another table, it does not reach a copy that is visible already.
-            ids @ [id, ..] if is_target_related => messages.push(format!(
+    for ((source, spool), outcome) in lists.related.iter().zip(outcomes) {
+        let (name, version) = (describe_table(source), sources.entry(source.table_id).or_default());
+        match outcome.first_row_id {
+            None => *version = spool.last_version.max(*version),
+            Some(id) => print_message(format_args!(
                 "{} rows of the table, such as ID {id}, stay although {name} bars them.",
-                ids.len()
+                outcome.row_count
             )),
-            [id, ..] => bail!("{name} bars ID {id} of the export, {ROW_CONFLICT_ADVICE}"),
         }
-        if let count @ 1.. = plan.barred_ids.len() - previous_count {
-            messages.push(format!("Barred {count} more IDs, which {name} bars."));
+        if let count @ 1.. = outcome.bar_count {
+            print_message(format_args!("Barred {count} more IDs, which {name} bars."));
         }
     }
-    plan.write_takedowns(client, snapshot).await?;
-    messages.into_iter().for_each(print_message);
 
-    let bar_count = plan.barred_ids.len() - existing_count;
+    let bar_count = id_count - lists.existing.id_count as usize;
     let mut lineage = Lineage { sources, copied_version: 0 };
-    if existing_count == 0 && bar_count > 0 {
-        let (ids, last_version) = list_barred_ids(table).await?;
-        lineage.copied_version = if ids.is_subset(&plan.barred_ids) { last_version } else { 0 };
+    if lists.existing.id_count == 0 && bar_count > 0 {
+        let (table_digest, last_version) = compute_bar_digest(table).await?;
+        lineage.copied_version = if table_digest == digest { last_version } else { 0 };
     }
     match table.call_action(&ExtendLineage { table: table.name().to_owned(), lineage }).await {
         // The option must work with a token for this table alone, and with earlier coordinators.
@@ -121,74 +137,71 @@ async fn restore_export(
 const ROW_CONFLICT_ADVICE: &str = "but the table has a row with it; take such rows down, or pass \
                                    --omit-takedowns to keep the table's bars as they are";
 
-#[derive(Default)]
-struct BarPlan {
-    id_type: IdType,
-    /// The IDs that the table bars, or will after the writes.
-    barred_ids: HashSet<RowId>,
-    ids_by_reason: BTreeMap<String, Vec<RowId>>,
+/// The bars of the table and those to restore, in equal partitions.
+struct TakedownLists {
+    existing: TakedownSpool,
+    exported: TakedownSpool,
+    related: Vec<(RelatedTable, TakedownSpool)>,
+    is_target_related: bool,
 }
 
-impl BarPlan {
-    /// Adds the IDs of `takedowns` that have no row in `snapshot`, and returns the others.
-    async fn add_takedowns(
-        &mut self,
-        snapshot: &Snapshot,
-        mut takedowns: Vec<TakedownInfo>,
-    ) -> Result<Vec<RowId>> {
-        let id_type = self.id_type;
-        for TakedownInfo { ids, .. } in &mut takedowns {
-            *ids = ids
-                .iter()
-                .filter_map(|id| id.convert_by_text(id_type))
-                .collect_vec()
-                .iter()
-                .collect();
+/// What became of the takedowns of one related table.
+#[derive(Clone, Default)]
+struct SourceOutcome {
+    bar_count: usize,
+    /// The rows that stay.
+    row_count: usize,
+    first_row_id: Option<RowId>,
+}
+
+impl TakedownLists {
+    /// Also adds to `outcomes`, which has an entry for each related table.
+    async fn plan_partition(
+        &self,
+        snapshot: Option<&Snapshot>,
+        partition: u64,
+        outcomes: &mut [SourceOutcome],
+    ) -> Result<BarPlan> {
+        let read_takedowns =
+            |spool: &TakedownSpool| block_in_place(|| spool.read_partition(partition));
+        let mut plan = BarPlan::new(&read_takedowns(&self.existing)?);
+        if let Some(id) =
+            plan.add_takedowns(snapshot, read_takedowns(&self.exported)?).await?.first()
+        {
+            bail!("the export bars ID {id}, {ROW_CONFLICT_ADVICE}");
         }
-        let ids = takedowns.iter().flat_map(|takedown| takedown.ids.iter().map(RowIdRef::to_id));
-        let new_ids = ids.filter(|id| !self.barred_ids.contains(id)).collect_vec();
-        let mut row_ids = HashSet::new();
-        for ids in new_ids.chunks(MAX_LISTED_IDS) {
-            let mut rows = snapshot.get(RowIds::from_iter(ids)).columns([""; 0]).await?;
-            while let Some(batch) = rows.try_next().await? {
-                row_ids.extend(RowIds::from_array(batch.column(0)).iter().map(RowIdRef::to_id));
+        for ((source, spool), outcome) in self.related.iter().zip(outcomes) {
+            let previous_count = plan.barred_ids.len();
+            let row_ids = plan.add_takedowns(snapshot, read_takedowns(spool)?).await?;
+            // Like any takedown in another table, it does not reach a copy that is visible already.
+            if let Some(id) = row_ids.first().filter(|_| !self.is_target_related) {
+                bail!(
+                    "{} bars ID {id} of the export, {ROW_CONFLICT_ADVICE}",
+                    describe_table(source)
+                );
             }
+            outcome.bar_count += plan.barred_ids.len() - previous_count;
+            outcome.row_count += row_ids.len();
+            outcome.first_row_id = row_ids.into_iter().chain(outcome.first_row_id.take()).min();
         }
-        for TakedownInfo { reason, ids, .. } in takedowns {
-            let is_new = |id: &RowId| !row_ids.contains(id) && self.barred_ids.insert(id.clone());
-            let new_ids = ids.iter().map(RowIdRef::to_id).filter(is_new);
-            self.ids_by_reason.entry(reason).or_default().extend(new_ids);
-        }
-        Ok(row_ids.into_iter().sorted().collect())
-    }
-
-    /// Fails with `CONFLICT` if a row with one of the IDs was written after `snapshot`.
-    async fn write_takedowns(&self, client: &Client, snapshot: &Snapshot) -> Result<()> {
-        let writes = self.ids_by_reason.iter().flat_map(|(reason, ids)| {
-            ids.chunks(MAX_LISTED_IDS).map(|ids| TakeDown {
-                table: snapshot.description().table.clone(),
-                ids: ids.iter().collect(),
-                reason: reason.clone(),
-                request_id: None,
-                base_version: Some(snapshot.version()),
-                table_id: Some(snapshot.description().table_id),
-            })
-        });
-        let send_write = |write| async move { client.call_action(&write).await.map(drop) };
-        let writes = stream::iter(writes).map(Ok);
-        Ok(writes.try_for_each_concurrent(CONCURRENT_WRITE_COUNT, send_write).await?)
+        Ok(plan)
     }
 }
 
-/// Returns the IDs that `table` bars, and the version of its newest takedown or 0.
-async fn list_barred_ids(table: &Table) -> Result<(HashSet<RowId>, u64)> {
-    let (mut ids, mut last_version) = (HashSet::new(), 0);
+/// Returns the digest of the IDs that `table` bars, and the version of its newest takedown or 0.
+async fn compute_bar_digest(table: &Table) -> Result<(u64, u64)> {
+    let (mut digest, mut last_version) = (0, 0);
     let mut pages = pin!(table.stream_takedowns(None, None));
     while let Some(page) = pages.try_next().await? {
         for takedown in page {
             last_version = takedown.version.max(last_version);
-            ids.extend(takedown.ids.iter().map(RowIdRef::to_id));
+            digest = add_to_digest(digest, takedown.ids.iter());
         }
     }
-    Ok((ids, last_version))
+    Ok((digest, last_version))
+}
+
+/// The digest of a set of IDs does not depend on their order.
+fn add_to_digest<'a>(digest: u64, ids: impl Iterator<Item = RowIdRef<'a>>) -> u64 {
+    ids.map(hash_id).fold(digest, u64::wrapping_add)
 }

@@ -6,11 +6,11 @@ use std::pin::pin;
 use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
 use pinrank_client::{Client, Table};
-use pinrank_core::api::{
-    ListRelatedTables, RelatedTable, SourceVersions, TakedownGap, TakedownInfo,
-};
+use pinrank_core::TableId;
+use pinrank_core::api::{ListRelatedTables, RelatedTable, SourceVersions, TakedownGap};
 use tokio::task::block_in_place;
 
+use super::spool::TakedownSpool;
 use crate::commands::export::{ExportMetadata, read_takedowns};
 use crate::commands::input::InputFile;
 use crate::commands::output::print_message;
@@ -18,11 +18,11 @@ use crate::commands::output::print_message;
 /// The takedowns that apply to one export.
 #[derive(Default)]
 pub(in crate::commands::import) struct ExportTakedowns {
-    pub(super) exported: Vec<TakedownInfo>,
+    pub(super) exported: TakedownSpool,
     /// The versions that `exported` covers.
     pub(super) sources: SourceVersions,
-    /// Each related table but the target, with the takedowns that `exported` may lack, newest first.
-    pub(super) related: Vec<(RelatedTable, Vec<TakedownInfo>)>,
+    /// Each related table but the target, with the takedowns that `exported` may lack.
+    pub(super) related: Vec<(RelatedTable, TakedownSpool)>,
     /// Whether the target is one of the related tables, so that its rows may be the export's.
     pub(super) is_target_related: bool,
     pub(super) is_omitted: bool,
@@ -30,7 +30,7 @@ pub(in crate::commands::import) struct ExportTakedowns {
 
 impl ExportTakedowns {
     pub(super) fn omit(export: &ExportMetadata) -> Self {
-        let sources = export.list_sources(&[]).into_keys().map(|id| (id, 0)).collect();
+        let sources = export.list_sources(0).into_keys().map(|id| (id, 0)).collect();
         Self { sources, is_omitted: true, ..Self::default() }
     }
 
@@ -41,21 +41,26 @@ impl ExportTakedowns {
         export: &ExportMetadata,
         file: &InputFile,
     ) -> Result<Self> {
-        let exported = block_in_place(|| read_takedowns(export, file)).with_context(|| {
-            format!(
-                "cannot read the takedowns of the export {} (--omit-takedowns imports its rows \
+        let mut exported = TakedownSpool::default();
+        block_in_place(|| read_takedowns(export, file, |page| exported.append_page(page)))
+            .with_context(|| {
+                format!(
+                    "cannot read the takedowns of the export {} (--omit-takedowns imports its rows \
                  without any, also those that were taken down)",
-                file.path.display()
-            )
-        })?;
+                    file.path.display()
+                )
+            })?;
         if export.format_version == 1 {
             print_message(format_args!(
                 "The export {} has format 1, which does not record takedowns.",
                 file.path.display()
             ));
         }
-        let mut takedowns =
-            Self { sources: export.list_sources(&exported), exported, ..Self::default() };
+        let mut takedowns = Self {
+            sources: export.list_sources(exported.last_version),
+            exported,
+            ..Self::default()
+        };
         takedowns.add_related_tables(client, target_name, export).await.with_context(|| {
             format!(
                 "cannot read the takedowns that followed the export of table '{}' \
@@ -113,19 +118,27 @@ async fn list_later_takedowns(
     client: &Client,
     table: &RelatedTable,
     version: u64,
-) -> Result<Vec<TakedownInfo>> {
+) -> Result<TakedownSpool> {
     let handle = Table::new(client.clone(), &table.table).with_table_id(table.table_id);
-    let mut pages = pin!(handle.stream_takedowns(None, table.is_dropped.then_some(table.table_id)));
-    let mut takedowns = Vec::new();
+    spool_takedowns(&handle, table.is_dropped.then_some(table.table_id), version).await
+}
+
+/// Returns the takedowns of `table` after `version`.
+pub(super) async fn spool_takedowns(
+    table: &Table,
+    dropped_table_id: Option<TableId>,
+    version: u64,
+) -> Result<TakedownSpool> {
+    let (mut pages, mut spool) =
+        (pin!(table.stream_takedowns(None, dropped_table_id)), TakedownSpool::default());
     while let Some(page) = pages.try_next().await? {
-        for takedown in page {
-            if takedown.version <= version {
-                return Ok(takedowns);
-            }
-            takedowns.push(takedown);
+        let later_count = page.partition_point(|takedown| takedown.version > version);
+        block_in_place(|| spool.append_page(&page[..later_count]))?;
+        if later_count < page.len() {
+            break;
         }
     }
-    Ok(takedowns)
+    Ok(spool)
 }
 
 pub(super) fn describe_table(table: &RelatedTable) -> String {
