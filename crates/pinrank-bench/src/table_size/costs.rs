@@ -14,9 +14,10 @@ use crate::ManifestNode;
 use crate::metrics::read_metrics;
 use crate::record::Histogram;
 
+pub const UPLOADED_BYTES: &str = "pinrank_storage_uploaded_bytes_total";
 /// The name of a figure, and the metric whose increase it is.
 const COUNTERS: [(&str, &str); 3] = [
-    ("uploaded bytes", "pinrank_storage_uploaded_bytes_total"),
+    ("uploaded bytes", UPLOADED_BYTES),
     ("search node calls", "pinrank_scatter_parts_total"),
     ("catalog calls", "pinrank_catalog_call_seconds_count"),
 ];
@@ -70,14 +71,21 @@ impl CostMeter {
         values.sum::<Option<f64>>().with_context(|| format!("a node's status lacks {pointer}"))
     }
 
-    pub async fn read_totals(&self) -> Result<Totals> {
-        let mut counters = Vec::from_iter(COUNTERS.map(|(figure, _)| (figure, 0.0)));
+    /// Returns the sum over the nodes of all series of `family`.
+    pub async fn sum_metric(&self, family: &str) -> Result<f64> {
+        let mut total = 0.0;
         for node in &self.nodes {
             let metrics = read_metrics(&node.http).await.context("a node reports no metrics")?;
-            for ((_, total), (_, family)) in counters.iter_mut().zip(COUNTERS) {
-                let values = metrics.iter().filter(|(name, _)| name.starts_with(family));
-                *total += values.map(|(_, value)| value).sum::<f64>();
-            }
+            let values = metrics.iter().filter(|(name, _)| name.starts_with(family));
+            total += values.map(|(_, value)| value).sum::<f64>();
+        }
+        Ok(total)
+    }
+
+    pub async fn read_totals(&self) -> Result<Totals> {
+        let mut counters = Vec::new();
+        for (figure, family) in COUNTERS {
+            counters.push((figure, self.sum_metric(family).await?));
         }
         counters.push(("CPU ms", 1000.0 * self.sum_status("/cpu_seconds").await?));
         // A file can be deleted during the listing.

@@ -18,8 +18,8 @@ use pinrank_client::{Table, WriteData};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
-use self::costs::CostMeter;
 pub use self::costs::TableSizeFigures;
+use self::costs::{CostMeter, UPLOADED_BYTES};
 use self::requests::{Requests, run_open_loop};
 use self::rows::{FEED_RIGHTS, METRIC, Rows};
 use crate::scenario::LocalClusterOptions;
@@ -38,6 +38,8 @@ const MAX_SEARCH_RATE: f64 = 200.0;
 const TAKEDOWN_RATE: f64 = 5.0;
 /// The rate of a step that sends only takedowns, lookups or upserts.
 const REQUEST_RATE: f64 = 10.0;
+/// Longer than the interval of a coordinator's maintenance.
+const IDLE_DURATION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The options of `table-size`.
@@ -154,6 +156,10 @@ impl Run<'_> {
         self.wait_until_indexed().await?;
         let seconds = start.time.elapsed().as_secs_f64();
         self.figures.add_figure("bars", "seconds until all is indexed", seconds);
+        for figure in ["memory_bytes", "required_bytes"] {
+            let byte_count = self.meter.sum_status(&format!("/search/{figure}")).await?;
+            self.figures.add_figure("search nodes", figure, byte_count);
+        }
         Ok(())
     }
 
@@ -163,11 +169,15 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Waits for the search nodes' indexes and the history, whose work would be charged to requests.
     async fn wait_until_indexed(&self) -> Result<()> {
-        for pointer in ["/search/loading_segment_count", "/search/optimizing_segment_count"] {
-            while self.meter.sum_status(pointer).await? > 0.0 {
-                sleep(10 * POLL_INTERVAL).await;
-            }
+        let mut uploaded_bytes = -1.0;
+        while uploaded_bytes < self.meter.sum_metric(UPLOADED_BYTES).await?
+            || self.meter.sum_status("/search/loading_segment_count").await? > 0.0
+            || self.meter.sum_status("/search/optimizing_segment_count").await? > 0.0
+        {
+            uploaded_bytes = self.meter.sum_metric(UPLOADED_BYTES).await?;
+            sleep(IDLE_DURATION).await;
         }
         Ok(())
     }
