@@ -52,8 +52,17 @@ Values come from ordinary reads of each version, with `exclude_takedowns`. So th
 
 **Wrong first version:** such rows followed the others of their write. The order then depended on the bars, so a client that resumed after a failover could not skip by count, and would have replayed an insert after its takedown. They keep their position now.
 
-`exclude_takedowns` rewrites the request to `id NOT IN (...)`. A deletion mask on the search nodes would have no limit, but needs a protocol change and a cache key for each pair of versions. I first stated its limit as 200,000 takedowns since
-the version, and a tester found that the 1 MiB of a filter ends at 50,000 to 95,000 rows: 3 to 5 hours at 5 a second. **That is too little for a search of an old tag in a busy archive**, and the mask is the next step. The version whose bars apply travels with each page, partition and resume,
+`exclude_takedowns` first rewrote the request to `id NOT IN (...)`. I stated its limit as 200,000 takedowns since the version, and a tester found that the 1 MiB of a filter ends at 50,000 to 95,000 rows:
+3 to 5 hours at 5 a second, which is too little for an old tag in a busy archive. These replacements were reasoned about, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Rank more rows, and drop the barred ones on the coordinator | No protocol change, but unbounded when an agency's takedown removes a query's best million rows |
+| Each search node lists the bars itself | Small messages, but every node reads all bars, and a scan needs the positions on the coordinator too |
+| **The coordinator looks the IDs up, and each part carries its segments' positions** | Both sides derive a snapshot with those rows deleted, so every operation obeys it. A message has about 2 bytes for each excluded row |
+
+The derived snapshot keeps its version's ID, so the cache of shard maps must use the committed one: a map without a wholly excluded segment would hide that segment from other reads. The lookup is not cached.
+The version whose bars apply travels with each page, partition and resume,
 because otherwise a takedown between two pages shifts all offsets and skips a row.
 
 ## Lost files

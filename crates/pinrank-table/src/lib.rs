@@ -54,5 +54,7 @@ pub use segment::{
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;
-pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};
+pub use snapshot::{
+    ExcludedRows, Exclusion, HeadSnapshots, SegmentEntry, Snapshot, VersionSummary,
+};
 pub use tables::Tables;

@@ -8,7 +8,9 @@ import sqlite3
 import subprocess
 import sys
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 import requests
 
@@ -317,11 +319,42 @@ def test_reader_gets_an_old_version_without_the_barred_rows(cluster, client, tab
     assert page["takedown_version"] == rest.json()["takedown_version"] == version
 
 
-def test_too_many_excluded_rows_are_refused_with_their_number(client, table_name):
-    ids = range(10**18, 10**18 + 53_000)
-    table = create_table(client, table_name, create_rows(ids, [[1.0, 0.0]] * len(ids)))
-    table.take_down(ids[:49_000])
-    assert table.count_rows(version=1, exclude_takedowns=True) == 4000
-    table.take_down(ids)
-    with pytest.raises(pinrank.InvalidArgumentError, match="version 1 has 53000 barred rows"):
-        table.count_rows(version=1, exclude_takedowns=True)
+def test_any_number_of_rows_can_be_excluded(cluster, client, table_name):
+    rng = np.random.default_rng(0)
+    ids = rng.choice(2**62, 300_000, replace=False)
+    vectors = rng.standard_normal((len(ids), 2), dtype=np.float32)
+    rows = create_rows(ids.tolist(), vectors.tolist())
+    table = create_table(client, table_name, rows.slice(0, 1000))
+    version = table.upsert(rows.slice(1000)).version
+    reader, _ = open_as_reader(cluster, client, table_name)
+    queries, options = [[1.0, 0.0], [0.0, -1.0]], {"version": version, "exclude_takedowns": True}
+
+    def check_result(is_barred):
+        remaining = rows.filter(~is_barred)
+        for where, expected in [
+            (None, remaining),
+            (f"id < {2**61}", remaining.filter(pc.field("id") < 2**61)),
+        ]:
+            result = reader.search(queries, k=50, where=where, **options).to_arrow()
+            assert get_ids(result) == get_ids(search_rows(expected, queries, 50))
+            assert reader.count_rows(where, **options) == len(expected)
+        lowest = reader.scan(order_by="id", limit=5, **options).to_arrow()
+        assert get_ids(lowest) == sorted(get_ids(remaining))[:5]
+        result = reader.search(queries, k=50, group_by="id", **options).to_arrow()
+        assert get_ids(result) == get_ids(search_rows(remaining, queries, 50))
+        assert sorted(get_ids(reader.scan(**options).to_arrow())) == sorted(get_ids(remaining))
+
+    # The first segment, and the best 80% of the rows for the first query.
+    is_barred = (np.arange(len(ids)) < 1000) | (vectors[:, 0] > -0.84)
+    table.take_down(ids[is_barred].tolist())
+    check_result(is_barred)
+    # The exclusion changes no other read of that version.
+    result = table.search(queries, k=50, version=version).to_arrow()
+    assert get_ids(result) == get_ids(search_rows(rows, queries, 50))
+    table.lift_takedown(ids[:500].tolist())
+    is_barred[:500] = False
+    table.compact()
+    check_result(is_barred)
+    table.take_down(ids.tolist())
+    assert len(reader.search(queries, k=50, **options).to_arrow()) == 0
+    assert reader.count_rows(**options) == 0

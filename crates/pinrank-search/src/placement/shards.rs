@@ -87,6 +87,7 @@ impl Default for ShardMapCache {
 
 impl ShardMapCache {
     pub fn get_shards(&self, snapshot: &Snapshot) -> Arc<ShardMap> {
+        let snapshot = snapshot.get_committed_version();
         self.0.get_with(snapshot.id, || {
             let indexes = snapshot.segments.iter().positions(|entry| entry.count_live_rows() > 0);
             Arc::new(ShardMap::new(snapshot, indexes.map(|index| index as u32)))

@@ -22,7 +22,7 @@ use pinrank_core::{Error, FileId, FileRef, Result, RowIds, SnapshotId, TableId, 
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
 use pinrank_table::RowCondition;
-use pinrank_table::{SegmentRef, ShardId};
+use pinrank_table::{ExcludedRows, SegmentRef, ShardId};
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub enum Priority {
 /// each operation refuses unknown ones.
 pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
+    /// Whether the output depends on which rows are deleted.
+    const READS_DELETIONS: bool = true;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
     /// Returns the field of `output` that can be large.
@@ -69,6 +71,11 @@ pub enum SegmentSelection {
         excluded: Arc<[u32]>,
     },
     Segments(Vec<u32>),
+    /// The segments of `selection`, in which `rows` count as deleted too. It requires format level 2.
+    WithoutRows {
+        selection: Box<Self>,
+        rows: ExcludedRows,
+    },
 }
 
 /// One node's share of a request. The node covers all of its segments or none.
@@ -229,6 +236,7 @@ pub struct Oversized {
 
 impl Operation for TakeRows {
     const METHOD: &'static str = "search.take_rows";
+    const READS_DELETIONS: bool = false;
     /// The rows in the order of the request.
     type Output = Bounded<EncodedRows>;
 
@@ -286,6 +294,7 @@ pub struct FindRows {
 
 impl Operation for FindRows {
     const METHOD: &'static str = "search.find_rows";
+    const READS_DELETIONS: bool = false;
     type Output = Vec<RoaringBitmap>;
 }
 

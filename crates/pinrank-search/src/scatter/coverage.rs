@@ -47,6 +47,20 @@ pub(super) struct ScatterRequest<'a> {
     pub is_duplicated: bool,
 }
 
+impl ScatterRequest<'_> {
+    /// Adds to `selection` the rows that the snapshot excludes from the shards at `shard_indexes`.
+    fn exclude_rows(
+        &self,
+        selection: SegmentSelection,
+        shard_indexes: &[usize],
+    ) -> SegmentSelection {
+        let Some(exclusion) = &self.snapshot.exclusion else { return selection };
+        let indexes = shard_indexes.iter().flat_map(|&index| &*self.shards[index].segment_indexes);
+        let rows = indexes.filter_map(|index| Some((*index, exclusion.rows.get(index)?.clone())));
+        SegmentSelection::WithoutRows { selection: selection.into(), rows: rows.collect() }
+    }
+}
+
 /// The output of one part. Replies may overlap, and are then equal on the shards that they share.
 pub(super) struct Reply<T> {
     /// The part's shards, as ascending indexes into [`ScatterRequest::shards`].
@@ -125,7 +139,10 @@ impl<O: Operation> Scatterer<O> {
             let new_attempts = &progress.attempts[deliveries.count_parts()..];
             let mut parts = Vec::with_capacity(new_attempts.len());
             for (sender, attempt) in deliveries.add_parts(new_attempts.len()).zip(new_attempts) {
-                let (selection, operation) = create_part(&attempt.shard_indexes);
+                let (mut selection, operation) = create_part(&attempt.shard_indexes);
+                if O::READS_DELETIONS {
+                    selection = progress.request.exclude_rows(selection, &attempt.shard_indexes);
+                }
                 let (request_id, waits_for_loads) = (get_request_id(), attempt.waits_for_loads);
                 let part = Part { request_id, snapshot, selection, waits_for_loads, operation };
                 parts.push(OutgoingPart { node: attempt.node.clone(), part, sender });

@@ -166,7 +166,8 @@ impl SearchCluster {
         let policy = *shared_policy.lock();
         let attaches_columns = self.can_attach_columns(request, k);
         let plan_part = |row_count: u64| {
-            let share = row_count as f64 / snapshot.summary.row_count as f64;
+            let share =
+                row_count as f64 / snapshot.get_committed_version().summary.row_count as f64;
             (
                 policy.compute_quota(k, share),
                 usize::from(attaches_columns) * policy.count_attached_rows(k, share),

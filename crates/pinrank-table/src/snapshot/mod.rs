@@ -1,6 +1,7 @@
 //! Immutable states of a table, and the cache that builds them from the log.
 
 mod cache;
+mod exclusion;
 mod follower;
 mod header;
 mod heads;
@@ -15,6 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cache::SnapshotCache;
+pub use self::exclusion::{ExcludedRows, Exclusion};
 pub(crate) use self::follower::OpenTables;
 pub(crate) use self::header::PinnedHeader;
 pub use self::heads::HeadSnapshots;
@@ -44,6 +46,9 @@ pub struct Snapshot {
     /// The blobs in the segments' packs that no stored row references.
     #[serde(skip)]
     pub dropped_blobs: Arc<DroppedBlobIndex>,
+    /// Set only by [`Self::exclude_rows`].
+    #[serde(skip)]
+    pub exclusion: Option<Exclusion>,
 }
 
 /// What is known about a version without loading its segment list.
@@ -164,6 +169,7 @@ impl Snapshot {
             blocklist: Arc::default(),
             value_key: None,
             dropped_blobs: Arc::default(),
+            exclusion: None,
         }
     }
 

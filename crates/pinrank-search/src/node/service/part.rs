@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_rpc::trace::measure_phase;
 use pinrank_table::{SegmentRef, Snapshot};
@@ -50,7 +51,11 @@ impl SearchService {
         serve: impl Fn(Arc<PartSegments>) -> F,
     ) -> PartResult<Vec<T>> {
         let snapshot = self.get_snapshot(part.snapshot, part.waits_for_loads);
-        let snapshot = measure_phase("snapshot", snapshot).await?;
+        let mut snapshot = measure_phase("snapshot", snapshot).await?;
+        if let SegmentSelection::WithoutRows { rows, .. } = &part.selection {
+            let rows = rows.clone();
+            snapshot = run_blocking(move || snapshot.exclude_rows(rows)).await?;
+        }
         let indexes = self.select_segments(&snapshot, &part.selection);
         let get_reference = |&index: &u32| match snapshot.segments.get(index as usize) {
             Some(entry) => Ok(entry.segment),
@@ -96,6 +101,9 @@ impl SearchService {
     pub fn select_segments(&self, snapshot: &Snapshot, selection: &SegmentSelection) -> Vec<u32> {
         match selection {
             SegmentSelection::Segments(indexes) => indexes.clone(),
+            SegmentSelection::WithoutRows { selection, .. } => {
+                self.select_segments(snapshot, selection)
+            }
             SegmentSelection::Shards { ids, excluded } => {
                 let shards = self.shard_maps.get_shards(snapshot);
                 (ids.iter().filter_map(|&id| shards.find_shard(id)))

@@ -69,7 +69,7 @@ async fn dead_silent_stalled_and_loading_groups_are_avoided() {
         let mut router = Router::new();
         add_refusing_route::<RankRows>(&mut router, |part| match &part.selection {
             SegmentSelection::Shards { ids, .. } => Refusal::Loading(ids[..1].to_vec()),
-            SegmentSelection::Segments(_) => unreachable!("a ranking names shards"),
+            _ => unreachable!("a ranking names shards"),
         });
         add_refusing_route::<TakeRows>(&mut router, |_| Refusal::Loading(Vec::new()));
         cluster.add_mock_node(4, router).await;

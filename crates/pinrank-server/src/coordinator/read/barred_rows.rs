@@ -19,9 +19,14 @@ const CHUNK_ID_COUNT: usize = 4096;
 /// megabytes for each thread, and concurrent reads use many threads.
 const PAGE_ID_COUNT: usize = 512;
 
-/// The bars that bind one read, and the last version whose takedowns do. The default has none.
+/// The bars that bind one read. The default has none.
 #[derive(Default)]
-pub(super) struct BarredRows(Option<(BlocklistReader, u64)>);
+pub(super) struct BarredRows {
+    /// With the last version whose takedowns bind the read.
+    blocklist: Option<(BlocklistReader, u64)>,
+    /// Set once the rows that this version bars have been excluded from the read.
+    pub excluded_version: Option<u64>,
+}
 
 impl BarredRows {
     /// It costs no I/O for an admin, for the latest version, or for a lease taken on the latest.
@@ -29,7 +34,7 @@ impl BarredRows {
         if caller.role >= Role::Admin {
             return Ok(Self::default());
         }
-        Ok(Self(pin.load_later_blocklist().await?))
+        Ok(Self { blocklist: pin.load_later_blocklist().await?, excluded_version: None })
     }
 
     /// Fails with `PERMISSION_DENIED` if `snapshot` has a barred row that `request` does not
@@ -40,13 +45,16 @@ impl BarredRows {
         snapshot: &Snapshot,
         request: &ReadRequest,
     ) -> Result<()> {
-        let Some((blocklist, last_version)) = self.0 else { return Ok(()) };
+        let Some((blocklist, last_version)) = self.blocklist else { return Ok(()) };
         // `describe_table` gives the schema and the row count too.
         if request.scan && request.filter.is_none() && request.limit == Some(0) {
             return Ok(());
         }
         // The snapshot has no row of an earlier takedown.
-        let versions = snapshot.id.version + 1..=last_version;
+        let versions = self.excluded_version.unwrap_or(snapshot.id.version) + 1..=last_version;
+        if versions.is_empty() {
+            return Ok(());
+        }
         let (schema, filter) = (snapshot.schema.clone(), request.filter.clone());
         let parse_filter = move || {
             let predicate = filter.map(|filter| Predicate::parse(&filter, &schema)).transpose()?;

@@ -1,35 +1,37 @@
 //! `exclude_takedowns`: reads one version without the rows that a later version bars.
 //!
-//! The request is rewritten to exclude those rows by ID, so the result is exact like any other.
+//! A lookup loses those IDs. Any other read runs on a snapshot in which their rows are deleted too.
 
-use std::ops::RangeInclusive;
+use std::collections::HashMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
-use itertools::Itertools;
+use pinrank_catalog::FormatLevel;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, MAX_PREDICATE_BYTES, Predicate, Result, RowIds, RowIdsBuilder};
+use pinrank_core::{Error, FileId, Result, RowIds};
 use pinrank_table::{
-    BlocklistReader, BlocklistRecord, Pin, RowSource, SnapshotSelector, TableSelector, sort_ids,
+    BlocklistReader, BlocklistRecord, ExcludedRows, Pin, RowSource, Snapshot, SnapshotSelector,
+    TableSelector, sort_ids,
 };
+use roaring::RoaringBitmap;
 
 use super::cursor::Cursor;
 use crate::coordinator::{Coordinator, Reservation};
 
-/// Bounds the lookup of the barred IDs. The size limit of a filter bounds those that have rows.
-const MAX_EXCLUDED_ID_COUNT: usize = 200_000;
 const PAGE_ID_COUNT: usize = 16_384;
 
 impl Coordinator {
     /// If `request` asks for that, sets its `takedown_version` and excludes the rows of `pin` that
-    /// are barred in that version.
+    /// are barred in that version. Returns the snapshot to read, unless it is that of `pin`.
     pub(super) async fn exclude_takedowns(
         &self,
         pin: &Pin,
         request: &mut ReadRequest,
         reservation: &Reservation,
-    ) -> Result<()> {
+    ) -> Result<Option<Arc<Snapshot>>> {
         if !request.exclude_takedowns {
-            return Ok(());
+            return Ok(None);
         }
         let (tables, snapshot) = (&self.context.tables, pin.snapshot());
         let table = TableSelector::with_id(pin.table_name(), snapshot.id.table_id);
@@ -47,7 +49,7 @@ impl Coordinator {
         request.takedown_version = Some(later.id.version);
         // The snapshot has no row of an earlier takedown.
         if later.blocklist.last_version <= version {
-            return Ok(());
+            return Ok(None);
         }
         let (blocklist, versions) =
             (later_pin.clone().open_blocklist().await?, version + 1..=later.id.version);
@@ -61,38 +63,58 @@ impl Coordinator {
         }
         if let Some(ids) = request.ids.take() {
             request.ids = Some(select_unbarred_ids(&blocklist, versions, ids).await?);
-            return Ok(());
+            return Ok(None);
         }
-        let ids = list_barred_ids(blocklist, versions).await?;
-        if ids.len() > MAX_EXCLUDED_ID_COUNT {
-            return Err(Error::invalid_argument(format!(
-                "exclude_takedowns: more than {MAX_EXCLUDED_ID_COUNT} IDs were taken down after version \
-                 {version}; read a later version, or select rows with ids"
-            )));
-        }
-        let rows = self.search.find_ids(snapshot, &[], &ids).await?;
+        let rows = self.find_barred_rows(snapshot, &blocklist, versions).await?;
         if rows.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
-        let name = snapshot.schema.arrow_schema().field(snapshot.schema.id_column()).name();
-        let ids =
-            rows.iter().map(|row| row.0).sorted_unstable().map(|index| ids.get_id(index)).join(",");
-        let mut filter = format!("\"{}\" NOT IN ({ids})", name.replace('"', "\"\""));
-        if let Some(own_filter) = &request.filter {
-            // A complete expression cannot close the parenthesis, and a line ends its last comment.
-            Predicate::parse(own_filter, &snapshot.schema)?;
-            filter += &format!(" AND ({own_filter}\n)");
-        }
-        if filter.len() > MAX_PREDICATE_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "exclude_takedowns: version {version} has {} barred rows, whose IDs exceed the limit of \
-                 {MAX_PREDICATE_BYTES} bytes for a filter; read a later version, or select rows with ids",
-                rows.len()
-            )));
-        }
-        request.filter = Some(filter);
-        reservation.grow_to(Cursor::estimate_bytes(request))
+        let feature = "a search or a scan with exclude_takedowns";
+        tables.catalog().require_format_level(FormatLevel::RELEASE_0_3, feature).await?;
+        // The read holds the positions, and their union with the deleted ones.
+        let count_bytes = |(&index, positions): (&u32, &Arc<RoaringBitmap>)| {
+            2 * positions.serialized_size()
+                + snapshot.segments[index as usize].deleted.serialized_size()
+        };
+        let byte_count: usize = rows.iter().map(count_bytes).sum();
+        reservation.grow_to(Cursor::estimate_bytes(request) + byte_count)?;
+        let snapshot = snapshot.clone();
+        run_blocking(move || snapshot.exclude_rows(rows).map(Some)).await
     }
+
+    /// Returns the live rows of `snapshot` whose IDs `versions` barred.
+    async fn find_barred_rows(
+        &self,
+        snapshot: &Snapshot,
+        blocklist: &BlocklistReader,
+        versions: RangeInclusive<u64>,
+    ) -> Result<ExcludedRows> {
+        let mut range = BlocklistRecord::select_versions(versions);
+        let mut ids = read_ids(blocklist, &mut range).await?;
+        let mut positions = HashMap::<FileId, RoaringBitmap>::new();
+        while !ids.is_empty() {
+            let lookup = self.search.find_ids(snapshot, &[], &ids);
+            let (rows, next_ids) = tokio::try_join!(lookup, read_ids(blocklist, &mut range))?;
+            ids = next_ids;
+            for (_, address) in rows {
+                positions.entry(address.segment).or_default().insert(address.position);
+            }
+        }
+        let entries = (0..).zip(&snapshot.segments);
+        let rows = entries.filter_map(|(index, entry)| {
+            Some((index, positions.remove(&entry.segment.file.id)?.into()))
+        });
+        Ok(rows.collect())
+    }
+}
+
+/// Returns the IDs of the first page of `range`, ascending, and removes that page from it.
+async fn read_ids(
+    blocklist: &BlocklistReader,
+    range: &mut Range<BlocklistRecord>,
+) -> Result<RowIds> {
+    let records = blocklist.read_page(range, PAGE_ID_COUNT).await?;
+    sort_ids(records.iter().map(|record| &record.id).collect()).await
 }
 
 async fn select_unbarred_ids(
@@ -108,18 +130,4 @@ async fn select_unbarred_ids(
         Ok(ids.iter().filter(|id| !barred_ids.contains(id)).collect())
     })
     .await
-}
-
-/// Returns the ascending IDs that `versions` barred, or more than [`MAX_EXCLUDED_ID_COUNT`] of them.
-async fn list_barred_ids(
-    blocklist: BlocklistReader,
-    versions: RangeInclusive<u64>,
-) -> Result<RowIds> {
-    let (mut range, mut ids) =
-        (BlocklistRecord::select_versions(versions), RowIdsBuilder::default());
-    while !range.is_empty() && ids.len() <= MAX_EXCLUDED_ID_COUNT {
-        let records = blocklist.read_page(&mut range, PAGE_ID_COUNT).await?;
-        ids.extend(records.iter().map(|record| record.id.as_ref()));
-    }
-    sort_ids(ids.finish()).await
 }

@@ -95,9 +95,12 @@ impl Coordinator {
             self.speculations.tables.insert(request.table.clone(), known_table);
         }
         request.convert_ids(snapshot.schema.id_type())?;
-        self.exclude_takedowns(&pin, &mut request, &reservation).boxed().await?;
+        let remaining_rows =
+            self.exclude_takedowns(&pin, &mut request, &reservation).boxed().await?;
+        let snapshot = remaining_rows.unwrap_or(snapshot);
         // A speculation reads the latest version, which has no barred row.
-        let barred_rows = BarredRows::load(caller, &pin).await?;
+        let mut barred_rows = BarredRows::load(caller, &pin).await?;
+        barred_rows.excluded_version = request.takedown_version;
         let opening = async move {
             if let Some(speculation) = speculation
                 && let Some((request, ranking)) = speculation.finish_on(&snapshot).await?
