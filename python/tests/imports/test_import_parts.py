@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import feather
 
-from support.cluster import BINARY_PATH
+from support.cluster import BINARY_PATH, wait_until
 from support.commands import Importer, create_rows
 from support.s3 import S3
 
@@ -196,3 +196,21 @@ def test_every_part_refuses_an_id_that_another_repeats(importer):
     importer.assert_refused("ID 1 is repeated", ".", "--part=0/3")
     for options in [["--part=3/3"], ["--part=0/0"], ["--part=1"], ["--part=0/2", "--restart"]]:
         assert "--part" in refuse_import(importer, ".", *options, expected_status=2)
+
+
+def test_killed_part_resumes_with_its_remaining_rows(importer):
+    for start in [0, 5000]:
+        importer.write_parquet(f"{start}.parquet", create_rows(range(start, start + 5000)))
+    assert run_import(importer, ".", "--part=0/2")["remaining_row_count"] == 5000
+    table = importer.client.open_table(importer.table_name)
+    # Each row is a commit, so the part cannot finish before it is killed.
+    command = [BINARY_PATH, "import", table.name, ".", "--part=1/2", "--chunk-size=1", "--jobs=1"]
+    with subprocess.Popen(command, env=importer.environment, cwd=importer.directory) as process:
+        wait_until(lambda: table.count_rows() > 5002)
+        process.kill()
+    table.delete([5000])
+    summary = run_import(importer, ".", "--part=1/2")
+    assert 0 < summary["row_count"] <= 4997
+    assert summary["remaining_row_count"] == 0
+    ids = sorted(table.scan().to_arrow()["id"].to_pylist())
+    assert ids == [row_id for row_id in range(10_000) if row_id != 5000]
