@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::run_bulk_computation;
 use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
 use pinrank_table::{PatchFiles, PatchList, PatchValues, SegmentRef, SegmentValues, Snapshot};
 use tokio::sync::Semaphore;
@@ -157,7 +157,7 @@ impl PatchLoader {
                     Ok(byte_count + segment.patches.insert_values(file.id, values))
                 })
             };
-            let byte_count = run_computation(is_expensive, insert_values).await?;
+            let byte_count = run_bulk_computation(is_expensive, insert_values).await?;
             // The next file waits until the values of this one fit in the budget.
             tokio::spawn(async move {
                 cache.charge_patch_bytes(byte_count).await;
