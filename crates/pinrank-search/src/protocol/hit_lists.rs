@@ -119,6 +119,14 @@ impl HitLists {
         Some(lengths.sum::<usize>() + rank)
     }
 
+    /// Appends the IDs of consecutive hits to `ids`.
+    pub fn append_ids(&self, hit_indexes: Range<usize>, ids: &mut RowIdsBuilder) {
+        match self.ids.is_empty() {
+            true => ids.extend(hit_indexes.map(|index| RowIdRef::Integer(self.get_hit(index).id))),
+            false => ids.append(&self.ids.slice(hit_indexes)),
+        }
+    }
+
     /// Returns the score and the ID of a hit.
     #[inline]
     pub fn get_rank_key(&self, hit_index: usize) -> (f64, RowIdRef<'_>) {

@@ -144,9 +144,10 @@ impl MergedHits {
 
     /// Appends the rows of a query that has only one list.
     fn copy_list(&mut self, list: &ListRemainder, ids: &mut RowIdsBuilder) {
-        let (lists, indexes) = (list.lists, list.hit_indexes.clone().take(self.k));
+        let (lists, start) = (list.lists, list.hit_indexes.start);
+        let indexes = start..start + list.hit_indexes.len().min(self.k);
         self.scores.extend(indexes.clone().map(|index| lists.get_hit(index).score));
-        ids.extend(indexes.clone().map(|index| lists.get_rank_key(index).1));
+        lists.append_ids(indexes.clone(), ids);
         if let Some(origins) = &mut self.origins {
             origins.extend(indexes.map(|index| (list.reply_index, index)));
         }

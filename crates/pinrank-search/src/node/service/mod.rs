@@ -179,7 +179,7 @@ impl SearchService {
             let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
             let ids = match loaded.snapshot.schema.id_type() {
                 IdType::Integer => RowIds::default(),
-                _ => hit_lists.iter().flatten().map(|hit| loaded.get_id(hit)).collect(),
+                _ => loaded.gather_ids(&hit_lists),
             };
             let hit_lists = HitLists::encode(&hit_lists, &loaded.indexes);
             Ok(RankOutput { hit_lists: hit_lists.with_ids(ids).with_group_keys(&group_keys), rows })
