@@ -34,7 +34,8 @@ Details that mattered:
 - The pair becomes the preferred endpoints. Otherwise reads would hide a stopped member, and the next commit would wait 300 ms for its hedge.
 - The evidence moves from the receiving coordinator to the executing one. Release 0.2.0 stores none there, so the receiver keeps writing its own until the upgrade is finalized.
 - A write with the caller's own request ID still looks up the table. A dropped table may have a record of that ID, and would acknowledge a takedown that its successor never got.
-  So it takes 4 round trips, as does a client's first, and one of a client that sends no `table_id`.
+  That lookup first preceded the write. On separate machines, such a takedown took 58 to 65 ms for its client and 27 ms after the token's check, so it now runs beside the write, whose
+  outcome counts only if it finds the same table. A client's first write takes 4 round trips, as does one of a client that sends no `table_id`.
 
 ## The option that lost: etcd's status beside the read
 

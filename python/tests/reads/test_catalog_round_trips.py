@@ -169,3 +169,14 @@ def test_takedown_takes_three_round_trips(gated_table, status_count):
     (table, gates), ids = gated_table, count(1)
     table.take_down([next(ids)])
     check_round_trips(3 + status_count, gates, [lambda: table.take_down([next(ids)])])
+
+
+def test_own_request_id_adds_no_round_trip(gated_table, status_count):
+    (table, gates), ids = gated_table, count(50)
+
+    def take_down_row():
+        row_id = next(ids)
+        table.take_down([row_id], request_id=f"takedown-{row_id}")
+
+    take_down_row()
+    check_round_trips(3 + status_count, gates, [take_down_row])

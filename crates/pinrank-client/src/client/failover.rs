@@ -357,7 +357,7 @@ impl CoordinatorSet {
 
 /// A failed repeat says nothing about an earlier attempt: even an invalid request may have been
 /// valid for the schema that the earlier attempt saw.
-fn describe_unknown_outcome(last_error: Error) -> Error {
+pub(super) fn describe_unknown_outcome(last_error: Error) -> Error {
     match last_error.code {
         ErrorCode::CommitUnknown => last_error,
         _ => Error::commit_unknown(format!(

@@ -53,12 +53,13 @@ impl Client {
         if needs_request_id {
             body["request_id"] = generate_request_id().into();
         }
-        // A caller's own request ID may have a record in a dropped table, which would acknowledge it.
-        if needs_request_id
-            && [TakeDown::NAME, Delete::NAME, Update::NAME].contains(&name)
+        if [TakeDown::NAME, Delete::NAME, Update::NAME].contains(&name)
             && let Some(table) = find_unresolved_table(&body)
         {
-            return self.send_to_known_table(name, table, &body).await;
+            return match needs_request_id {
+                true => self.send_to_known_table(name, table, &body).await,
+                false => self.send_beside_lookup(name, table, &body).await,
+            };
         }
         let first_node = match kind {
             CallKind::Idempotent => None,

@@ -6,16 +6,17 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pinrank_core::api::{Action, DescribeTable, TableDescription};
-use pinrank_core::{ErrorCode, Result, TableId};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::load::ResolveTable;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::Client;
 use super::coordinator::Coordinator;
-use super::failover::CallKind;
+use super::failover::{CallKind, describe_unknown_outcome};
 
 /// Resolving a name takes one catalog read, which fails sooner by itself.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,11 +57,7 @@ impl Client {
         table: &str,
         body: &Value,
     ) -> Result<T> {
-        let send_write = async |table_id: TableId, first_node| {
-            let mut body = body.clone();
-            body["table_id"] = table_id.to_string().into();
-            self.send_action(name, CallKind::Write, &body, first_node).await
-        };
+        let send_write = |table_id, first_node| self.send_write(name, body, table_id, first_node);
         let (known_id, mut refusal) = (self.known_table_ids.0.lock().get(table).copied(), None);
         if let Some(known_id) = known_id {
             let error = match send_write(known_id, None).await {
@@ -79,6 +76,54 @@ impl Client {
             Some(error) if known_id == Some(table_id) => Err(error),
             _ => send_write(table_id, Some(node)).await,
         }
+    }
+
+    /// Like [`Self::send_to_known_table`], for a write with the caller's own request ID. A dropped
+    /// table may have a record of that ID, and would acknowledge a write that its successor never got.
+    /// So the outcome counts only if a lookup beside the write finds the same table.
+    pub(super) async fn send_beside_lookup<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        table: &str,
+        body: &Value,
+    ) -> Result<T> {
+        let known_id = self.known_table_ids.0.lock().get(table).copied();
+        let first_write =
+            known_id.map(|table_id| self.send_write::<Value>(name, body, table_id, None));
+        let (first_outcome, lookup) =
+            tokio::join!(OptionFuture::from(first_write), self.resolve_table(table, None));
+        let may_be_applied = match (first_outcome, &lookup) {
+            (Some(outcome), Ok((table_id, _))) if known_id == Some(*table_id) => {
+                return serde_json::from_value(outcome?).map_err(Error::internal);
+            }
+            (Some(Ok(_)), _) => true,
+            (Some(Err(error)), _) => error.code == ErrorCode::CommitUnknown,
+            (None, _) => false,
+        };
+        let outcome = match lookup {
+            Ok((table_id, node)) => self.send_write(name, body, table_id, Some(node)).await,
+            Err(error) => {
+                self.known_table_ids.0.lock().remove(table);
+                Err(error)
+            }
+        };
+        // `NOT_FOUND` says nothing about earlier tables of the name.
+        outcome.map_err(|error| match may_be_applied && error.code != ErrorCode::NotFound {
+            true => describe_unknown_outcome(error),
+            false => error,
+        })
+    }
+
+    async fn send_write<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        body: &Value,
+        table_id: TableId,
+        first_node: Option<Arc<Coordinator>>,
+    ) -> Result<T> {
+        let mut body = body.clone();
+        body["table_id"] = table_id.to_string().into();
+        self.send_action(name, CallKind::Write, &body, first_node).await
     }
 
     async fn resolve_table(
