@@ -1,5 +1,5 @@
 # Prometheus alert rules. They assume that every node's /metrics is scraped under the job "pinrank".
-# docs/operations.md has the remedy for each cause.
+# docs/operations/administration.md has the remedy for each cause.
 groups:
   - name: pinrank
     rules:

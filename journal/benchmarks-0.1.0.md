@@ -5,7 +5,7 @@ docs/benchmarks.md.
 
 ## Cluster benchmarks
 
-The [mixed load](../docs/load-testing.md) on small virtual machines (AMD EPYC, 4 GiB a core). Their network is
+The [mixed load](../docs/development/load-testing.md) on small virtual machines (AMD EPYC, 4 GiB a core). Their network is
 tunnelled through each machine's own CPU, round trips take 2 ms or more, and speeds differ by up to a
 factor of 2 between machines. Each figure is from one run, of commit 25ead31 on 509 machines and of two
 builds between d32e34d and 87fddc3 on 58.
@@ -103,7 +103,7 @@ A job receives a third less on 509 machines than on 58, as does raw TCP. The old
 
 Exact top-K through the Python client and a running `pinrank cluster up`, IDs and scores only. The
 client, the cluster and FAISS share 8 vCPUs of an AMD EPYC guest.
-[exact-search.md](../docs/exact-search.md) times the scanner alone.
+[exact-search.md](../docs/design/exact-search.md) times the scanner alone.
 
 One shared host, of family 25, changed its speed by a factor of two for both engines. Its figures are
 labelled *fast* or *slow*: FAISS took about 1.1 s or 2.5 s for the same batch. A second host was of *family 26*.
@@ -349,7 +349,7 @@ The 256 MiB limit applies to pinrank's clients. A stock client sizes its own buf
 ## Endurance
 
 `pinrank-bench endurance` has four scenarios. Each starts a temporary cluster of separate processes,
-[checks every answer](../docs/load-testing.md#what-is-checked), and exits nonzero on a wrong answer or a failed request.
+[checks every answer](../docs/development/load-testing.md#what-is-checked), and exits nonzero on a wrong answer or a failed request.
 
 The figures are from one run each, with a directory store and the embedded catalog on tmpfs. Each run had
 8 AMD EPYC cores, which it shared with builds, so durations and gaps are upper bounds.

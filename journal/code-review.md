@@ -48,7 +48,7 @@ All of these held.
 | `PutMode::Create` sends `If-None-Match: *`, retries a 409 and maps a 412 to `AlreadyExists` | `aws/mod.rs`; the S3 guide on conditional requests |
 | `with_fsync` syncs the file and its directory, and a deletion does not remove an empty `files/` | `local.rs` |
 | `FlightData` has its header in field 2 and its body in field 1,000. A ticket with an `expiration_time` must be repeatable | The generated protocol in `arrow-flight` 60.3 |
-| The error bound in `docs/exact-search.md` | The linear form and the 8-bit range of `Wx` were derived again, and the constants compared with `codes/`. The rounding budget was only read |
+| The error bound in `docs/design/exact-search.md` | The linear form and the 8-bit range of `Wx` were derived again, and the constants compared with `codes/`. The rounding budget was only read |
 
 The S3 client's timeout of 30 s was undocumented, although a whole segment is one request.
 
@@ -130,7 +130,7 @@ passed 1,000,000 inputs each, of which about 113,000 were accepted.
 - A search for repeated lines found 34 short pairs. Most in Rust are trait signatures, field lists and
   metric declarations, which a shared helper would not shorten.
 - One unused workspace dependency and twelve needless exports of `pinrank-table` were removed.
-- Every stored format has a version (`docs/storage-format.md`). All catalog values share one version
+- Every stored format has a version (`docs/reference/storage-format.md`). All catalog values share one version
   byte over `postcard`, so only the stored tables in `crates/pinrank/tests/fixtures` would show that a
   stored type was changed by accident. They hold no log entry or checkpoint that is large enough to be a file.
 

@@ -25,7 +25,7 @@ Vectors and blobs are never patched: scan codes and pack lists are derived from 
 with their rows as well, because reads and compactions size their batches by a segment's own rows, and a
 100 KB constant in a million rows would exhaust their memory.
 
-The format is in [docs/storage-format.md](../docs/storage-format.md#patches), and the figures, with the cost
+The format is in [docs/reference/storage-format.md](../docs/reference/storage-format.md#patches), and the figures, with the cost
 to searches, are in [docs/benchmarks.md](../docs/benchmarks.md#writes).
 
 ## Small updates rewrote a large patch

@@ -13,7 +13,7 @@ execution competed with the first for the head.
 
 ## Design
 
-[docs/writes.md](../docs/writes.md#how-a-write-commits) gives the steps. The reasons:
+[docs/reference/writes.md](../docs/reference/writes.md#how-a-write-commits) gives the steps. The reasons:
 
 | Decision | Reason |
 | --- | --- |

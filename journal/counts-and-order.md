@@ -20,7 +20,7 @@ Nodes of two releases compare each other's sort keys, and Arrow does not promise
 
 ## Results
 
-Medians in milliseconds at 20,000 and 2M rows, on an [overloaded machine](../docs/queries.md#speed):
+Medians in milliseconds at 20,000 and 2M rows, on an [overloaded machine](../docs/guides/queries.md#speed):
 
 | | On the node | By a scan of the column |
 | --- | --- | --- |

@@ -47,7 +47,7 @@ One node with two scan threads, 1M rows after a feed of 70%, 900 searches a seco
 | Recurring | 5 to 108, as their masks never caught up | 889 to 920 | 2,669 to 2,716 |
 | New | 9 (one run) | 890 to 897 | 2,391 to 2,667 |
 
-The passes were small there, so the scan dominated. docs/filters.md has the ratios for full passes on clusters: at most 1.6 for text queries, and 1.4 with AVX2.
+The passes were small there, so the scan dominated. docs/design/filters.md has the ratios for full passes on clusters: at most 1.6 for text queries, and 1.4 with AVX2.
 **Image queries miss the target**, at up to 2.8. Their unfiltered scan is the cheapest, and a filter presumably also lowers their threshold: they refine up to 1.8 times the rows.
 How the excess divides between that and the evaluation was not measured.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Each crate had its own simulations, but nothing checked what clients of a whole cluster see while
-machines fail. This audit was done by a model that did not write the server. docs/fault-tests.md has
+machines fail. This audit was done by a model that did not write the server. docs/development/fault-tests.md has
 the method and the latest results. The first audit ran commit e49444b plus the recorder; its fault table is in
 docs/guarantees.md at commit 86447c0.
 
@@ -276,7 +276,7 @@ Referenced objects and scoped tokens were only read, apart from the recorder's o
 
 ### Runs on 16 machines
 
-The same 16 faults ran twice; docs/fault-tests.md has the setup and the second run's waits.
+The same 16 faults ran twice; docs/development/fault-tests.md has the setup and the second run's waits.
 
 | Commit | Requests: recorder, second model | Rows of the mixed load | Violations |
 | --- | --- | --- | --- |
@@ -308,7 +308,7 @@ drained or removed, as documented.
 
 Since e4fb4e4, the stored shard assignment, filter codes, evictable patch values, encrypted catalog values, fences, catalog
 checksums, direct reads and the cluster prefilter were added. A model that wrote none of it read them for interleavings, and
-aimed faults at them on one machine. docs/fault-tests.md has the setup. No wrong answer and no lost commit was found.
+aimed faults at them on one machine. docs/development/fault-tests.md has the setup. No wrong answer and no lost commit was found.
 
 ### Three more checkers
 
@@ -328,7 +328,7 @@ The recorder's tables are too small for a prefilter or for speculative filter co
 
 ### Runs
 
-Each schedule shuffles the faults of docs/fault-tests.md. To start a move, it empties a search node, and then kills, pauses or cuts
+Each schedule shuffles the faults of docs/development/fault-tests.md. To start a move, it empties a search node, and then kills, pauses or cuts
 off the coordinator whose counter of moves rose. That hit the controller 21 times; otherwise no move began within 8 s.
 
 | Commit | Workload | Faults | Checked | Violations |
@@ -373,7 +373,7 @@ later commit, because the binary was copied before its build had ended.
 
 Since d6cd6b0, hedged upserts, resent etcd writes, larger inline log entries, `O_DIRECT` replicas, write predicates on filter codes,
 the recovery of search nodes and the eviction of value keys were added. A model that wrote none of it read most of those changes, but
-not the scan's, and ran 700e96c once on 15 machines. docs/fault-tests.md has the results. No violation was found.
+not the scan's, and ran 700e96c once on 15 machines. docs/development/fault-tests.md has the results. No violation was found.
 
 A throwaway NumPy model with 30,000 IDs checked 2,803 writes and 4,201 reads. They included 138 upserts above 8 MiB, 635 writes by
 predicate and 567 conditional writes. It took each of 174 `CONFLICT`s as final, and checked that a row had changed. It detected a planted

@@ -29,4 +29,4 @@ truth values are kept. Up to 8 tests of numbers stay apart, because they run as 
 ## Results
 
 At 2M rows on an overloaded machine, a search with two new words took 6.8 ms, one with a date range 9.1 ms, and one with `ILIKE` 451 ms. 1,000 IDs took 17 ms with `OR` and
-14 ms with `IN`. [Queries](../docs/queries.md#speed) has the ranges. The cost is the first use: 18 s there, because the build yields to all other work.
+14 ms with `IN`. [Queries](../docs/guides/queries.md#speed) has the ranges. The cost is the first use: 18 s there, because the build yields to all other work.

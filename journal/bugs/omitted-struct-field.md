@@ -12,4 +12,4 @@ struct fields of JSON files.
 **Test.** `test_omitted_struct_field_erases_no_value`.
 
 **Cost.** Dictionaries with different keys need an explicit `None`, except in `create_table`. `upsert` keeps the
-refusal because it refuses rows with different columns too, and docs/data-model.md lists a missing struct field as refused.
+refusal because it refuses rows with different columns too, and docs/reference/data-model.md lists a missing struct field as refused.

@@ -21,7 +21,7 @@ def list_versions(call_action):
 
 
 def test_every_listed_action_is_documented(stock_client):
-    reference = (REPOSITORY_ROOT / "docs/flight.md").read_text()
+    reference = (REPOSITORY_ROOT / "docs/reference/flight.md").read_text()
     actions = [action.type for action in stock_client.connection.list_actions(stock_client.options)]
     assert "delete" in actions
     assert [action for action in actions if f"| `{action}` |" not in reference] == []

@@ -1,4 +1,4 @@
-"""Every client behind nginx, with the configuration of docs/proxy.md."""
+"""Every client behind nginx, with the configuration of docs/operations/proxy.md."""
 
 import asyncio
 import json
@@ -42,7 +42,7 @@ class Proxy:
         with socket.create_server(address) as first, socket.create_server(address) as second:
             self.port, self.plain_port = first.getsockname()[1], second.getsockname()[1]
         self.url = f"flight+tls://127.0.0.1:{self.port}"
-        manual = (REPOSITORY_ROOT / "docs/proxy.md").read_text()
+        manual = (REPOSITORY_ROOT / "docs/operations/proxy.md").read_text()
         [block] = re.findall(r"```nginx\n(.*?)```", manual, flags=re.S)
         for host, node in zip("ab", cluster.nodes, strict=False):
             block = block.replace(f"{host}.example.com:7400", urlsplit(node["flight"]).netloc)

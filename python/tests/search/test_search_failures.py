@@ -1,6 +1,6 @@
 """Search nodes that are replaced, drained, lost with their zone, or cut off from the controller.
 
-The tests follow the procedures of docs/search-nodes.md.
+The tests follow the procedures of docs/operations/search-nodes.md.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""Follows the runbooks of docs/backups.md, with their own commands."""
+"""Follows the runbooks of docs/operations/backups.md, with their own commands."""
 
 import json
 import os

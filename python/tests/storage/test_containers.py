@@ -1,4 +1,4 @@
-"""The procedures of docs/containers.md."""
+"""The procedures of docs/operations/containers.md."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The procedure of docs/lost-files.md, after the loss of every copy of some files."""
+"""The procedure of docs/operations/lost-files.md, after the loss of every copy of some files."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""Follows the runbook of docs/recovery.md, with its own commands, on real hosts."""
+"""Follows the runbook of docs/operations/recovery.md, with its own commands, on real hosts."""
 
 import json
 import os
@@ -21,7 +21,9 @@ pytestmark = pytest.mark.skipif(
     not (shutil.which("etcd") and shutil.which("minio")), reason="etcd or minio is not on PATH"
 )
 
-RUNBOOK = re.findall(r"```sh\n(.*?)```", (REPOSITORY_ROOT / "docs/recovery.md").read_text(), re.S)
+RUNBOOK = re.findall(
+    r"```sh\n(.*?)```", (REPOSITORY_ROOT / "docs/operations/recovery.md").read_text(), re.S
+)
 REPORT, REMOVE_ETCD, START_HOST, WAIT_FOR_CLUSTER, DECLARE_DESTROYED = map(str.strip, RUNBOOK)
 FIRST_START = START_HOST.partition(" -- ")[0]
 

@@ -1,4 +1,4 @@
-"""The procedures of docs/zones.md, on six nodes in three zones."""
+"""The procedures of docs/operations/zones.md, on six nodes in three zones."""
 
 import re
 import shutil

@@ -14,8 +14,8 @@ from support.data import QUERIES, generate_photos
 
 
 def run_runbook(cluster, page, heading, block_index=0, **variables):
-    """Run one shell block under `heading` in docs/`page`, and return its standard output."""
-    text = (REPOSITORY_ROOT / "docs" / page).read_text()
+    """Run one shell block under `heading` in docs/operations/`page`, and return its stdout."""
+    text = (REPOSITORY_ROOT / "docs/operations" / page).read_text()
     section = re.split(r"^#+ ", re.split(rf"^#+ {heading}\n", text, flags=re.M)[1], flags=re.M)[0]
     script = re.findall(r"```sh\n(.*?)```", section, flags=re.S)[block_index]
     path = f"{BINARY_PATH.parent}{os.pathsep}{os.environ['PATH']}"

@@ -1,4 +1,4 @@
-//! The next step for each cause of a problem. docs/operations.md has the details.
+//! The next step for each cause of a problem. docs/operations/administration.md has the details.
 
 use itertools::Itertools;
 use serde::Serialize;
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn every_documented_cause_has_a_remedy() {
-        let manual = include_str!("../../../../docs/operations.md");
+        let manual = include_str!("../../../../docs/operations/administration.md");
         let rows = manual.lines().skip_while(|line| !line.starts_with("| Cause | State |")).skip(2);
         let causes = rows.map_while(|row| row.split('`').nth(1));
         itertools::assert_equal(causes.sorted(), REMEDIES.iter().map(|&(cause, _)| cause).sorted());
