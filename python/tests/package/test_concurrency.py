@@ -57,6 +57,15 @@ def test_threads_share_a_client(table):
         assert len(set(executor.map(write_and_read_row, range(100, 164)))) == 64
 
 
+@pytest.fixture
+def interrupt_handler():
+    """A shell's background job ignores SIGINT, and Python then installs no handler."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+@pytest.mark.usefixtures("interrupt_handler")
 def test_blocked_calls_release_the_gil_and_are_interrupted(private_cluster, large_photos):
     table = create_table(private_cluster.connect_client(buffer_bytes=8 << 20), "t", large_photos)
     result, batches = table.get(range(1000), columns=["*"]), []
