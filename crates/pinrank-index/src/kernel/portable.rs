@@ -4,9 +4,10 @@ use std::array;
 
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, FloatLanes, GROUP_DIMENSIONS, InstructionSet, Kernel,
-    LINE_LANES, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
-    ResidualQuery, ResidualTile, SCORE_LANES, StagedMembers, Step, TILE_ROWS, Tile, TileQuery,
-    TileTerms, WIDE_STEPS, locate_row, write_tile_row,
+    LINE_LANES, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, MemberBuffer, PAIR_LANES, PRODUCT_ROWS,
+    QUERY_GROUP, ResidualQueries, ResidualQuery, ResidualTile, SCORE_LANES, StagedMembers, Step,
+    TILE_ROWS, Tile, TileQuery, TileTerms, WIDE_STEPS, list_members_by_stage, locate_row,
+    write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{LINE_BYTES, Line, prefetch_elements};
@@ -133,9 +134,7 @@ pub fn scan_residuals(
     (upcoming, _): (&[Line], &mut [Line]),
 ) {
     prefetch_elements(upcoming);
-    for (index, (word, &member)) in
-        words.iter_mut().zip(&members.members[..members.count]).enumerate()
-    {
+    for (index, (word, &member)) in words.iter_mut().zip(members.members).enumerate() {
         let stage_index = members.get_stage_index(index, QUERY_GROUP);
         let ResidualQuery { terms, codes, min_keys } = queries.get_query(member, stage_index);
         let steps = &tile.steps[..queries.step_counts[stage_index] - WIDE_STEPS];
@@ -154,27 +153,27 @@ pub fn scan_residuals(
 }
 
 #[inline(always)]
-pub fn list_staged_members(
-    stages: &[[u8; LINE_LANES]],
+pub fn list_staged_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
     step_counts: &[usize],
-    output: &mut StagedMembers,
-) {
+    output: &'a mut MemberBuffer,
+) -> StagedMembers<'a> {
     sort_members(stages, (step_counts, QUERY_GROUP), output, |line, stage_index| {
         u16::from_le_bytes(bytemuck::cast::<_, [u64; 2]>(*line).map(|octet| {
             let bits = u64::from_le(octet) >> stage_index & LOW_BITS;
             (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
         }))
-    });
+    })
 }
 
 /// Implements [`list_staged_members`]. `find_members` returns the lanes of a line that have a stage.
 #[inline(always)]
-pub fn sort_members(
-    stages: &[[u8; LINE_LANES]],
-    (step_counts, group_size): (&[usize], usize),
-    output: &mut StagedMembers,
+pub fn sort_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
+    groups: (&[usize], usize),
+    output: &'a mut MemberBuffer,
     find_members: impl Fn(&[u8; LINE_LANES], usize) -> u16,
-) {
+) -> StagedMembers<'a> {
     /// For each byte, the indexes of its set bits, one in each byte.
     static BIT_INDEXES: [u64; 256] = {
         let (mut table, mut byte) = ([0; 256], 1_usize);
@@ -184,25 +183,35 @@ pub fn sort_members(
         }
         table
     };
-    output.clear_members();
-    output
-        .stage_bits
-        .as_chunks_mut()
-        .0
-        .iter_mut()
-        .zip(stages)
-        .for_each(|(bits, line)| *bits = *line);
-    for (stage_index, &step_count) in step_counts.iter().enumerate().rev() {
-        let (mut count, mut starts) = (output.count, 0);
-        for line in stages {
-            for byte in find_members(line, stage_index).to_le_bytes() {
-                let members = BIT_INDEXES[usize::from(byte)] + starts;
-                output.members[count..count + 8].copy_from_slice(&members.to_le_bytes());
-                (count, starts) =
-                    (count + byte.count_ones() as usize, starts.wrapping_add(8 * LOW_BITS));
-            }
-        }
-        output.count_members(count - output.count, step_count, group_size);
+    macro_rules! sort_lines {
+        ($lines:expr) => {
+            list_members_by_stage(
+                $lines,
+                groups,
+                output,
+                #[inline(always)]
+                |stage_index, output, mut count| {
+                    let mut starts = 0;
+                    for line in $lines {
+                        for byte in find_members(line, stage_index).to_le_bytes() {
+                            let members = BIT_INDEXES[usize::from(byte)] + starts;
+                            // The limit only removes a bounds check.
+                            output[count.min(MAX_STAGED_MEMBERS)..][..8]
+                                .copy_from_slice(&members.to_le_bytes());
+                            count += byte.count_ones() as usize;
+                            starts = starts.wrapping_add(8 * LOW_BITS);
+                        }
+                    }
+                    count
+                },
+            )
+        };
+    }
+    // A constant length keeps the lines in registers.
+    match stages.len() {
+        1 => sort_lines!(&stages[..1]),
+        2 => sort_lines!(&stages[..2]),
+        _ => sort_lines!(stages),
     }
 }
 

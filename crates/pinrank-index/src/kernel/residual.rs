@@ -89,43 +89,43 @@ pub struct ResidualQuery<'a> {
 
 /// The queries for which a tile is bounded, by decreasing stage. Each group of
 /// [`super::Kernel::get_residual_group_size`] is bounded at the stage of its first.
-#[derive(Zeroable)]
-#[repr(C, align(64))]
-pub struct StagedMembers {
-    /// Listing may write a whole line past the last member.
-    pub members: [u8; MAX_STAGED_MEMBERS + LINE_BYTES],
+#[derive(Clone, Copy)]
+pub struct StagedMembers<'a> {
+    pub members: &'a [u8],
     /// For each query, listed or not, the bit of its stage index.
-    pub stage_bits: [u8; MAX_STAGED_MEMBERS],
-    pub count: usize,
+    pub stage_bits: &'a [u8],
     /// The sum of the steps of all groups.
     pub step_count: usize,
 }
 
-impl Default for StagedMembers {
-    fn default() -> Self {
-        Self::zeroed()
-    }
-}
+/// The room for the members of one kernel call. Listing may write a whole line past the last one.
+pub type MemberBuffer = [u8; MAX_STAGED_MEMBERS + LINE_BYTES];
 
-impl StagedMembers {
-    pub fn clear_members(&mut self) {
-        (self.count, self.step_count) = (0, 0);
-    }
-
-    /// Counts `member_count` more members, whose stage has `step_count` steps.
-    #[inline(always)]
-    pub fn count_members(&mut self, member_count: usize, step_count: usize, group_size: usize) {
-        let previous_groups = self.count.div_ceil(group_size);
-        self.count += member_count;
-        self.step_count += (self.count.div_ceil(group_size) - previous_groups) * step_count;
-    }
-
+impl StagedMembers<'_> {
     /// Returns the stage at which the member at `index` is bounded.
     #[inline(always)]
     pub fn get_stage_index(&self, index: usize, group_size: usize) -> usize {
         let member = self.members[index / group_size * group_size];
         self.stage_bits[usize::from(member)].trailing_zeros() as usize
     }
+}
+
+/// Lists members in `output` by decreasing stage. `append_stage` writes those of a stage from an
+/// index of the buffer, and returns the index after them.
+#[inline(always)]
+pub fn list_members_by_stage<'a>(
+    stages: &'a [[u8; LINE_LANES]],
+    (step_counts, group_size): (&[usize], usize),
+    output: &'a mut MemberBuffer,
+    append_stage: impl Fn(usize, &mut MemberBuffer, usize) -> usize,
+) -> StagedMembers<'a> {
+    let (mut count, mut group_count, mut step_count) = (0, 0, 0);
+    for (stage_index, &stage_steps) in step_counts.iter().enumerate().rev() {
+        count = append_stage(stage_index, output, count);
+        let previous_count = std::mem::replace(&mut group_count, count.div_ceil(group_size));
+        step_count += (group_count - previous_count) * stage_steps;
+    }
+    StagedMembers { members: &output[..count], stage_bits: stages.as_flattened(), step_count }
 }
 
 impl ResidualTile<'_> {

@@ -99,11 +99,10 @@ pub fn visit_cluster_survivors(
     mut bounds: BlockBounds,
     mut keep_rows: impl FnMut(usize, u64),
 ) {
-    let mut kept_words = Vec::new();
     for tile_index in bounds.list_tiles() {
-        bounds.bound_rows(kernel, (tile_index, &[]), |_| u64::MAX, &mut kept_words);
-        kept_words.drain(..).for_each(|(_, word)| keep_rows(tile_index, word));
+        bounds.bound_rows(kernel, tile_index, &[]);
     }
+    bounds.drain_words(kernel, |_, _| u64::MAX, |tile_index, _, word| keep_rows(tile_index, word));
 }
 
 /// Typical queries, each with the threshold at which its search of a segment ends.

@@ -11,8 +11,8 @@ use crate::memory::prefetch_elements;
 
 /// The number of tiles by which prefetching runs ahead.
 pub const PREFETCH_DISTANCE: usize = 3;
-/// Rows that are prefetched together overlap their page table walks.
-const MIN_PREFETCHED_ROWS: usize = 16;
+/// Rows that are prefetched together overlap their page table walks, but a long burst stalls the kernel.
+const MIN_PREFETCHED_ROWS: usize = 4;
 /// Collecting survivors costs mispredicted branches, so a small batch does it only once for a
 /// strip of tiles. A strip has up to this many tile-query pairs, but at least one tile.
 const STRIP_WORDS: usize = 1024;
@@ -35,8 +35,8 @@ pub trait TileFilter {
 
     fn prefetch_tile(&self, tile_index: usize);
 
-    /// Adds the rows of a tile that no bound discards to `output`. Meanwhile it prefetches
-    /// `upcoming_tile`, and calls `start_step` once for each step.
+    /// Adds the rows of a tile that no bound discards to `output`, now or in [`Self::finish_strip`].
+    /// Meanwhile it prefetches `upcoming_tile`, and calls `start_step` once for each step.
     fn filter_tile(
         &mut self,
         kernel: Kernel,
@@ -45,6 +45,9 @@ pub trait TileFilter {
         output: &mut Survivors,
         start_step: impl FnMut(),
     );
+
+    /// Adds the rows that [`Self::filter_tile`] has deferred to `output`.
+    fn finish_strip(&mut self, _kernel: Kernel, _output: &mut Survivors) {}
 }
 
 /// What the first bound of a block left to the row codes.
@@ -154,6 +157,7 @@ impl<'a> BlockScanner<'a> {
                 prefetch_rows,
             );
         }
+        filter.finish_strip(kernel, &mut self.survivors);
         self.surviving_slots.clear();
     }
 

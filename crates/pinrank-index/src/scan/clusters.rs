@@ -17,7 +17,7 @@ pub const INITIAL_DEVIATIONS: f32 = 2.5;
 const DEVIATION_RANGE: [f32; 2] = [0.8, 4.5];
 /// A deviation more adds about a third to the cost of the stages, and divides their survivors by ten.
 /// The sum is lowest where the survivors' estimated cost is this fraction of the stages'.
-const SURVIVOR_COST_FRACTION: f64 = 0.05;
+const SURVIVOR_COST_FRACTION: f64 = 0.025;
 /// The largest change of the deviations after a block of the largest size.
 const MAX_ADJUSTMENT: f32 = 0.2;
 
@@ -64,7 +64,6 @@ pub struct ClusterFilter<'a> {
     bounds: BlockBounds<'a>,
     /// The tiles that any member needs.
     tiles: Vec<usize>,
-    kept_words: Vec<(u32, u64)>,
 }
 
 impl<'a> ClusterFilter<'a> {
@@ -97,7 +96,7 @@ impl<'a> ClusterFilter<'a> {
                     (counts, *deviations),
                     buffers,
                 );
-                Self { block, tiles: bounds.list_tiles(), bounds, kept_words: Vec::new() }
+                Self { block, tiles: bounds.list_tiles(), bounds }
             },
         )
     }
@@ -122,16 +121,24 @@ impl TileFilter for ClusterFilter<'_> {
         kernel: Kernel,
         tile_index: usize,
         upcoming_tile: Option<usize>,
-        output: &mut Survivors,
+        _: &mut Survivors,
         mut start_step: impl FnMut(),
     ) {
         start_step();
         let upcoming = self.bounds.get_tile_lines(upcoming_tile.unwrap_or(tile_index));
-        let get_selection = |member| self.block.get_selection(member, tile_index);
-        self.kept_words.clear();
-        self.bounds.bound_rows(kernel, (tile_index, upcoming), get_selection, &mut self.kept_words);
-        if !self.kept_words.is_empty() {
-            output.append_words(tile_index, &self.kept_words);
-        }
+        self.bounds.bound_rows(kernel, tile_index, upcoming);
+    }
+
+    #[inline(always)]
+    fn finish_strip(&mut self, kernel: Kernel, output: &mut Survivors) {
+        self.bounds.drain_words(
+            kernel,
+            #[inline(always)]
+            |member, tile_index| self.block.get_selection(member, tile_index),
+            #[inline(always)]
+            |tile_index, member, word| {
+                output.append_members(tile_index, [member as u32].into_iter())[0] = word
+            },
+        );
     }
 }

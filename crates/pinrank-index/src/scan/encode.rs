@@ -28,7 +28,8 @@ pub struct EncodedQueries {
 impl EncodedQueries {
     #[inline(always)]
     pub fn new(kernel: Kernel, pass: &Pass, collectors: &[&Collector]) -> Self {
-        let (frame, mut members, mut queries) = (&pass.codes.frame, Vec::new(), Vec::new());
+        let (frame, count) = (&pass.codes.frame, pass.member_count);
+        let (mut members, mut queries) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (group_index, group) in pass.groups.iter().enumerate() {
             for &member in &group.members {
                 let query = frame.transform_query(&collectors[member.query_index].query.vector);

@@ -46,13 +46,6 @@ impl Survivors {
         &mut self.words[start..self.first_pairs.len()]
     }
 
-    /// Appends the words of some members.
-    #[inline(always)]
-    pub fn append_words(&mut self, tile_index: usize, words: &[(u32, u64)]) {
-        let outputs = self.append_members(tile_index, words.iter().map(|&(member, _)| member));
-        outputs.iter_mut().zip(words).for_each(|(output, &(_, word))| *output = word);
-    }
-
     /// Appends the matching rows of the words to `pairs`, except for words with more than
     /// `max_sparse_rows` of them, which remain as dense words.
     pub fn drain_words(&mut self, block: &Block, max_sparse_rows: u32, pairs: &mut Vec<u32>) {

@@ -9,8 +9,8 @@ use super::lanes::{Lanes, compute_lanes, round_value, select_max, select_min};
 use super::queries::QueryLanes;
 use super::{ClusterCodes, ClusterQueries, SelectedCounts};
 use crate::kernel::{
-    Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
-    ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, TILE_ROWS,
+    Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, MemberBuffer,
+    PRODUCT_ROWS, ResidualQueries, SPARE_INDEXES, STEP_AXES, TILE_ROWS,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -26,6 +26,8 @@ const FULL_TILE_BITS: i32 = (TILE_ROWS as f32).to_bits() as i32;
 const DEVIATIONS_PER_STAGE: f32 = 0.28;
 /// A tile with more survivors than this probably has true candidates, which no stage would discard.
 const MAX_MISPREDICTED_ROWS: u32 = 2;
+/// The lines of each tile that are loaded while stages are chosen, when memory would otherwise be idle.
+const EARLY_LINES: usize = 12;
 
 /// What a thread keeps from one block to the next.
 #[derive(Default)]
@@ -38,7 +40,11 @@ pub struct BoundBuffers {
     stages: Vec<[u8; LINE_LANES]>,
     /// For each tile, the union of those bits.
     stage_unions: Vec<u8>,
-    members: StagedMembers,
+    /// The tiles whose rows were bounded since the latest [`BlockBounds::drain_words`].
+    bounded_tiles: Vec<usize>,
+    /// For each of those tiles and each lane of queries, a member and the rows that it keeps. All
+    /// other words are zero.
+    members: Vec<u8>,
     words: Vec<u64>,
     kept_indexes: Vec<u32>,
     unpacked_lines: Vec<Line>,
@@ -90,8 +96,6 @@ impl<'a> BlockBounds<'a> {
         buffers.min_keys.resize(cluster_stride, Lanes::default());
         buffers.narrow_min_keys.resize(line_count * LINE_LANES * cluster_stride, 0);
         buffers.stages.resize(tiles.len() * line_count, [0; LINE_LANES]);
-        buffers.words.resize(MAX_STAGED_MEMBERS, 0);
-        buffers.kept_indexes.resize(MAX_STAGED_MEMBERS + SPARE_INDEXES, 0);
         buffers.unpacked_lines.resize(clusters.quantizer.scales.len(), Line::zeroed());
         let mut bounds = Self { clusters, queries, tiles, first_cluster, cluster_stride, buffers };
         for (line, thresholds) in thresholds.chunks(LINE_LANES).enumerate() {
@@ -257,6 +261,13 @@ impl<'a> BlockBounds<'a> {
                     }
                 },
             );
+            if line == 0 {
+                // A tile that these queries skip repeats the first one's prefetches, without a branch.
+                let index = tile_index * usize::from(outputs[0] != [0; LINE_LANES]);
+                prefetch_elements(
+                    &clusters.get_stage_lines(self.tiles.start + index, 0)[..EARLY_LINES],
+                );
+            }
         }
     }
 
@@ -295,62 +306,86 @@ impl<'a> BlockBounds<'a> {
         self.clusters.get_stage_lines(self.tiles.start + tile_index, stage_index)
     }
 
-    /// Appends to `output` each member that keeps a row of a listed tile, with the rows among its
-    /// selection. It prefetches `upcoming` meanwhile.
+    /// Bounds the rows of a listed tile for [`Self::drain_words`], and prefetches `upcoming` meanwhile.
     #[inline(always)]
-    pub fn bound_rows(
-        &mut self,
-        kernel: Kernel,
-        (tile_index, mut upcoming): (usize, &[Line]),
-        get_selection: impl Fn(usize) -> u64,
-        output: &mut Vec<(u32, u64)>,
-    ) {
+    pub fn bound_rows(&mut self, kernel: Kernel, tile_index: usize, mut upcoming: &[Line]) {
         let Self { clusters, queries, cluster_stride, .. } = *self;
-        let group_size = kernel.get_residual_group_size();
         let BoundBuffers {
             narrow_min_keys,
             stages,
+            bounded_tiles,
             members,
             words,
-            kept_indexes,
             work,
             unpacked_lines,
             ..
         } = &mut *self.buffers;
-        let (segment_tile, last_stage) =
-            (self.tiles.start + tile_index, clusters.stage_count() - 1);
+        let (line_count, segment_tile) = (queries.lanes.len(), self.tiles.start + tile_index);
+        let start = bounded_tiles.len() * line_count * LINE_LANES;
+        bounded_tiles.push(tile_index);
+        let end = start + line_count * LINE_LANES;
+        if words.len() < end {
+            words.resize(end, 0);
+            members.resize(end + size_of::<MemberBuffer>(), 0);
+        }
         let (tile, summary) = (clusters.get_tile(segment_tile), &clusters.summaries[segment_tile]);
         let min_keys = &narrow_min_keys[summary.first_cluster as usize - self.first_cluster..];
-        let stages = &stages[tile_index * queries.lanes.len()..][..queries.lanes.len()];
-        for (call, stages) in stages.chunks(MAX_STAGED_MEMBERS / LINE_LANES).enumerate() {
-            let first_member = call * MAX_STAGED_MEMBERS;
+        let (mut stages, mut first_member) = (&stages[tile_index * line_count..][..line_count], 0);
+        while !stages.is_empty() {
+            let call_stages;
+            (call_stages, stages) =
+                stages.split_at(stages.len().min(MAX_STAGED_MEMBERS / LINE_LANES));
             let queries = ResidualQueries::new(
                 &clusters.quantizer.step_counts,
                 &queries.terms[first_member..],
                 (&queries.codes[first_member * queries.code_stride..], queries.code_stride as u16),
                 (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
             );
-            kernel.list_staged_members(stages, queries.step_counts, members);
-            if members.count == 0 {
+            let buffer = members[start + first_member..].first_chunk_mut().expect("it was resized");
+            let members = kernel.list_staged_members(call_stages, queries.step_counts, buffer);
+            let words = &mut words[start + first_member..][..members.members.len()];
+            first_member += MAX_STAGED_MEMBERS;
+            if words.is_empty() {
                 continue;
             }
-            let words = &mut words[..members.count];
             let lines = (std::mem::take(&mut upcoming), &mut **unpacked_lines);
-            kernel.scan_residuals(&tile, &queries, members, words, lines);
-            work.axis_count += members.step_count * STEP_AXES * members.count.min(group_size);
+            kernel.scan_residuals(&tile, &queries, &members, words, lines);
+            work.axis_count +=
+                members.step_count * STEP_AXES * words.len().min(kernel.get_residual_group_size());
             if summary.unbounded_rows != 0 {
                 words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
             }
-            let kept_count = kernel.list_nonzero_words(words, kept_indexes);
-            for &index in &kept_indexes[..kept_count] {
-                let member = first_member + usize::from(members.members[index as usize]);
-                let word = words[index as usize] & get_selection(member);
-                let is_early = members.get_stage_index(index as usize, group_size) < last_stage;
-                work.mispredicted_count +=
-                    word.count_ones().min(MAX_MISPREDICTED_ROWS) as usize * usize::from(is_early);
-                output.push((member as u32, word));
-            }
         }
-        prefetch_elements(upcoming);
+    }
+
+    /// Calls `keep_rows` with each tile that was bounded since the previous call, each member that keeps
+    /// a row of it, and those rows among its selection. A branch on the words of each tile would wait
+    /// for its arithmetic.
+    #[inline(always)]
+    pub fn drain_words(
+        &mut self,
+        kernel: Kernel,
+        get_selection: impl Fn(usize, usize) -> u64,
+        mut keep_rows: impl FnMut(usize, usize, u64),
+    ) {
+        let BoundBuffers { stages, bounded_tiles, members, words, kept_indexes, work, .. } =
+            &mut *self.buffers;
+        let lane_count = self.queries.lanes.len() * LINE_LANES;
+        let words = &mut words[..bounded_tiles.len() * lane_count];
+        kept_indexes.resize(kept_indexes.len().max(words.len() + SPARE_INDEXES), 0);
+        let kept_count = kernel.list_nonzero_words(words, kept_indexes);
+        let last_bit = 1 << (self.clusters.stage_count() - 1);
+        for &index in &kept_indexes[..kept_count] {
+            let tile_index = bounded_tiles[(index / lane_count as u32) as usize];
+            let lane = (index % lane_count as u32) as usize;
+            let member = lane - lane % MAX_STAGED_MEMBERS + usize::from(members[index as usize]);
+            let word =
+                std::mem::take(&mut words[index as usize]) & get_selection(member, tile_index);
+            let is_early = stages.as_flattened()[tile_index * lane_count + member] < last_bit;
+            work.mispredicted_count +=
+                word.count_ones().min(MAX_MISPREDICTED_ROWS) as usize * usize::from(is_early);
+            keep_rows(tile_index, member, word);
+        }
+        bounded_tiles.clear();
     }
 }

@@ -11,7 +11,7 @@ use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 pub use self::residual::*;
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, QUERY_GROUP,
-    SCORE_LANES, TILE_ROWS, Tile, TileQuery, portable,
+    SCORE_LANES, TILE_ROWS, Tile, TileQuery,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_elements};
@@ -128,10 +128,17 @@ fn add_narrow_products(
     }
 }
 
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,bmi1")]
 #[inline]
 pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
-    portable::list_nonzero_words(words, output)
+    let mut count = 0;
+    for (first_index, words) in (0..).step_by(TILE_ROWS).zip(words.chunks(TILE_ROWS)) {
+        for index in iter_set_bits(find_nonzero_words(words)) {
+            output[count] = first_index + index as u32;
+            count += 1;
+        }
+    }
+    count
 }
 
 #[target_feature(enable = "avx2")]

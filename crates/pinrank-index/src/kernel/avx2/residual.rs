@@ -7,9 +7,9 @@ use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 use super::add_products;
 use crate::kernel::prefetcher::StepPrefetcher;
 use crate::kernel::{
-    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, ResidualQueries,
-    ResidualQuery, ResidualTile, STEP_AXES, StagedMembers, Step, TILE_ROWS, WIDE_GROUPS,
-    WIDE_STEPS, portable,
+    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, MemberBuffer, PRODUCT_ROWS,
+    ResidualQueries, ResidualQuery, ResidualTile, STEP_AXES, StagedMembers, Step, TILE_ROWS,
+    WIDE_GROUPS, WIDE_STEPS, portable,
 };
 use crate::memory::Line;
 
@@ -58,8 +58,8 @@ fn scan_groups<const PREFETCHES: usize>(
         _mm256_add_epi16(bytes, _mm256_set1_epi16(0x0100))
     });
     let (tile, queries) = (&{ *tile }, *queries);
-    let (groups, rest) = members.members[..members.count].as_chunks::<RESIDUAL_GROUP>();
-    let (group_words, rest_words) = words[..members.count].as_chunks_mut();
+    let (groups, rest) = members.members.as_chunks::<RESIDUAL_GROUP>();
+    let (group_words, rest_words) = words[..members.members.len()].as_chunks_mut();
     macro_rules! bound_group {
         ($group:expr, $count:expr) => {{
             let stage_index = members.stage_bits[usize::from($group[0])].trailing_zeros() as usize;
@@ -128,26 +128,26 @@ fn split_lanes(step: &Step, quarter: usize, order: __m256i) -> [__m256i; 2] {
 
 #[target_feature(enable = "avx2,popcnt")]
 #[inline]
-pub fn list_staged_members(
-    stages: &[[u8; LINE_LANES]],
+pub fn list_staged_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
     step_counts: &[usize],
-    output: &mut StagedMembers,
-) {
-    sort_members(stages, (step_counts, RESIDUAL_GROUP), output);
+    output: &'a mut MemberBuffer,
+) -> StagedMembers<'a> {
+    sort_members(stages, (step_counts, RESIDUAL_GROUP), output)
 }
 
 /// Like [`list_staged_members`], for a kernel with groups of `group_size`.
 #[target_feature(enable = "avx2,popcnt")]
 #[inline]
-pub fn sort_members(
-    stages: &[[u8; LINE_LANES]],
+pub fn sort_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
     (step_counts, group_size): (&[usize], usize),
-    output: &mut StagedMembers,
-) {
+    output: &'a mut MemberBuffer,
+) -> StagedMembers<'a> {
     portable::sort_members(stages, (step_counts, group_size), output, |line, stage_index| {
         let shift = _mm_cvtsi32_si128(7 - stage_index as i32);
         _mm_movemask_epi8(_mm_sll_epi16(cast(*line), shift)) as u16
-    });
+    })
 }
 
 /// Returns the rows that each of `queries` keeps. It sums modulo 2^16, which needs half the

@@ -1,16 +1,15 @@
 //! Bounds tiles of residuals, and multiplies queries by centroids and axes.
 
 use std::arch::x86_64::*;
-use std::mem::MaybeUninit;
 
-use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
+use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice};
 
 use super::BYTE_INDEXES;
 use crate::kernel::prefetcher::StepPrefetcher;
 use crate::kernel::{
-    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
-    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, Step, WIDE_GROUPS, WIDE_STEPS,
-    avx2,
+    FloatLanes, GROUP_LINES, LINE_LANES, MemberBuffer, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
+    ResidualQuery, ResidualTile, StagedMembers, Step, WIDE_GROUPS, WIDE_STEPS, avx2,
+    list_members_by_stage,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -27,16 +26,15 @@ pub fn scan_residuals(
     queries: &ResidualQueries,
     members: &StagedMembers,
     words: &mut [u64],
-    (upcoming, _): (&[Line], &mut [Line]),
+    (upcoming, buffer): (&[Line], &mut [Line]),
 ) {
     let prefetcher = &mut StepPrefetcher::new(upcoming, GROUP_LINES * members.step_count);
-    let mut buffer = [const { MaybeUninit::uninit() }; 2 * MAX_UNPACKED_STEPS];
-    let step_count = match members.count >= MIN_SHARING_MEMBERS {
+    let step_count = match members.members.len() >= MIN_SHARING_MEMBERS {
         true => queries.step_counts[members.get_stage_index(MIN_SHARING_MEMBERS - 1, QUERY_GROUP)],
         false => 0,
     };
-    let tile = &unpack_steps(tile, step_count.min(MAX_UNPACKED_STEPS), &mut buffer);
-    let (indexes, words) = (&members.members[..members.count], &mut words[..members.count]);
+    let tile = &unpack_steps(tile, step_count.min(MAX_UNPACKED_STEPS), buffer.as_chunks_mut().0);
+    let (indexes, words) = (members.members, &mut words[..members.members.len()]);
     for start in (0..indexes.len()).step_by(QUERY_GROUP) {
         let stage_index = members.get_stage_index(start, QUERY_GROUP);
         let stage = (stage_index, queries.step_counts[stage_index]);
@@ -69,7 +67,7 @@ pub fn scan_residuals(
 fn unpack_steps<'a>(
     tile: &ResidualTile<'a>,
     step_count: usize,
-    buffer: &'a mut [MaybeUninit<Step>],
+    buffer: &'a mut [Step],
 ) -> ResidualTile<'a> {
     if step_count <= WIDE_STEPS {
         return *tile;
@@ -77,17 +75,13 @@ fn unpack_steps<'a>(
     let (packed, steps) = tile.steps.split_at(step_count - WIDE_STEPS);
     let groups = &mut buffer[..2 * step_count];
     let (wide_groups, halves) = groups.split_at_mut(WIDE_GROUPS);
-    for (output, &group) in wide_groups.iter_mut().zip(&tile.wide_groups[..WIDE_GROUPS]) {
-        output.write(group);
-    }
+    wide_groups.copy_from_slice(&tile.wide_groups[..WIDE_GROUPS]);
     for (halves, &step) in halves.as_chunks_mut::<2>().0.iter_mut().zip(packed) {
         for (half, output) in halves.iter_mut().enumerate() {
-            output.write(cast(extract_nibbles(cast(step), half)));
+            *output = cast(extract_nibbles(cast(step), half));
         }
     }
-    // SAFETY: The loops wrote `WIDE_GROUPS` elements and two for each of `packed`, which are all.
-    let wide_groups = unsafe { std::slice::from_raw_parts(groups.as_ptr().cast(), groups.len()) };
-    ResidualTile { wide_groups, steps, ..*tile }
+    ResidualTile { wide_groups: groups, steps, ..*tile }
 }
 
 /// Returns the low nibbles of `lines` if `half` is 0, and otherwise the high ones.
@@ -147,17 +141,15 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     let [scales, biases, errors]: [&[__m512i; 2]; 3] =
         [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
     for half in 0..2 {
-        let clusters =
-            _mm512_and_si512(scales[half], _mm512_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
-        let bytes = _mm512_mullo_epi16(clusters, _mm512_set1_epi16(0x0202));
-        let bytes = _mm512_add_epi16(bytes, _mm512_set1_epi16(0x0100));
         for index in 0..COUNT {
             let ResidualQuery { terms, min_keys, .. } = queries[index];
             let dot = _mm512_packs_epi32(dots[index][2 * half], dots[index][2 * half + 1]);
             let bias = _mm512_mulhrs_epi16(biases[half], _mm512_set1_epi32(terms.bias_weights));
             let error = _mm512_mulhrs_epi16(errors[half], _mm512_set1_epi32(terms.error_weights));
             let key = _mm512_adds_epi16(_mm512_mulhrs_epi16(dot, scales[half]), bias);
-            let min_key = _mm512_shuffle_epi8(_mm512_broadcast_i32x4(cast(*min_keys)), bytes);
+            // The keys are repeated, so only the bits of a scale that name its cluster select one.
+            let min_key =
+                _mm512_permutexvar_epi16(scales[half], _mm512_broadcast_i32x4(cast(*min_keys)));
             cast_mut::<_, [u32; 2]>(&mut words[index])[half] =
                 _mm512_cmpge_epi16_mask(_mm512_adds_epi16(key, error), min_key);
         }
@@ -166,53 +158,40 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
 
 #[target_feature(enable = "avx2,popcnt")]
 #[inline]
-pub fn list_staged_members(
-    stages: &[[u8; LINE_LANES]],
+pub fn list_staged_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
     step_counts: &[usize],
-    output: &mut StagedMembers,
-) {
+    output: &'a mut MemberBuffer,
+) -> StagedMembers<'a> {
     match stages.len() > MAX_SORTED_LINES && is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: The one additional CPU feature was just detected.
-        true => unsafe { compress_members(stages.as_flattened(), step_counts, output) },
+        true => unsafe { compress_members(stages, step_counts, output) },
         false => avx2::sort_members(stages, (step_counts, QUERY_GROUP), output),
     }
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-fn compress_members(stages: &[u8], step_counts: &[usize], output: &mut StagedMembers) {
-    output.clear_members();
-    let line_count = stages.len().div_ceil(LINE_BYTES);
-    let lines: &mut [__m512i] = cast_slice_mut(&mut output.stage_bits);
-    for (line, bits) in lines.iter_mut().zip(stages.chunks(LINE_BYTES)) {
-        // SAFETY: The mask selects the bytes of `bits`.
-        *line = unsafe {
-            _mm512_maskz_loadu_epi8(u64::MAX >> (LINE_BYTES - bits.len()), bits.as_ptr().cast())
-        };
-    }
-    let stages = step_counts.iter().enumerate().rev();
-    if line_count == 1 {
-        // One aligned store costs far less than an unaligned one for each stage.
-        let (bits, mut members) = (lines[0], BYTE_INDEXES);
-        for (stage_index, &step_count) in stages {
-            let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
-            let free_lanes = u64::MAX.unbounded_shl(output.count as u32);
-            let added = _mm512_mask_compress_epi8(BYTE_INDEXES, selected, BYTE_INDEXES);
-            members = _mm512_mask_expand_epi8(members, free_lanes, added);
-            output.count_members(selected.count_ones() as usize, step_count, QUERY_GROUP);
-        }
-        return output.members[..LINE_BYTES].copy_from_slice(bytes_of(&members));
-    }
-    for (stage_index, &step_count) in stages {
-        let (mut count, mut indexes) = (output.count, BYTE_INDEXES);
-        for &bits in &cast_slice::<_, __m512i>(&output.stage_bits)[..line_count] {
+fn compress_members<'a>(
+    stages: &'a [[u8; LINE_LANES]],
+    step_counts: &[usize],
+    output: &'a mut MemberBuffer,
+) -> StagedMembers<'a> {
+    let groups = (step_counts, QUERY_GROUP);
+    list_members_by_stage(stages, groups, output, |stage_index, output, mut count| {
+        let mut indexes = BYTE_INDEXES;
+        for bits in stages.as_flattened().chunks(LINE_BYTES) {
+            // SAFETY: The mask selects the bytes of `bits`.
+            let bits = unsafe {
+                _mm512_maskz_loadu_epi8(u64::MAX >> (LINE_BYTES - bits.len()), bits.as_ptr().cast())
+            };
             let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
             let added = _mm512_mask_compress_epi8(indexes, selected, indexes);
-            output.members[count..count + LINE_BYTES].copy_from_slice(bytes_of(&added));
+            output[count..count + LINE_BYTES].copy_from_slice(bytes_of(&added));
             count += selected.count_ones() as usize;
             indexes = _mm512_add_epi8(indexes, _mm512_set1_epi8(LINE_BYTES as i8));
         }
-        output.count_members(count - output.count, step_count, QUERY_GROUP);
-    }
+        count
+    })
 }
 
 #[target_feature(enable = "avx512vnni")]
