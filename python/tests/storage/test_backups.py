@@ -324,7 +324,9 @@ def test_failed_backup_resumes_without_its_copied_files(cluster, tmp_path):
 
 def test_missing_takedowns_are_reported_and_refuse_a_restore(cluster, tmp_path):
     def list_causes():
-        return [problem["cause"] for problem in cluster.client.get_status()["problems"]]
+        """The locations of the other tests' tables are deleted, so those stay behind."""
+        problems = cluster.client.get_status()["problems"]
+        return [problem["cause"] for problem in problems if str(location) in problem["message"]]
 
     location, moved_location = tmp_path / "mounted", tmp_path / "unmounted"
     table = create_table(cluster.client, "unmounted", ROWS[:10])
