@@ -245,6 +245,7 @@ class AsyncSnapshot(_AsyncReader[Snapshot]):
 
     plan_search = _wrap_method(Snapshot.plan_search)
     plan_scan = _wrap_method(Snapshot.plan_scan)
+    to_dataset = _wrap_method(Snapshot.to_dataset)
     release = _wrap_method(Snapshot.release)
 
     async def __aenter__(self) -> AsyncSnapshot:
