@@ -35,6 +35,7 @@ A group travels as 32 bytes: its sort key, or the BLAKE3 hash of a longer one. N
 
 [Queries](../docs/guides/queries.md#speed) has the times, from an overloaded machine. Two of each shoot took 1.2 plain searches at 20,000 rows and 1.3 at 2M. The goal is
 missed at 2M for 300 skewed agencies (1.7), and inside a burst of 40,000 frames (2.2 searches of that burst), which needs a second scan and a mask.
+A repeat at 2M gave 1.5, 1.7 and 2.8.
 
 The plain search gained one untaken branch for each merged hit. Two clusters of two nodes, with 200,000 rows, took turns; the earlier build was several commits older. The nodes' CPU time
 in µs a query shows no difference beyond the noise, which is about 25%:
