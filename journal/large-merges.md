@@ -29,6 +29,12 @@ Takedowns wait while the queue handles the feed, so nothing there may visit ever
 
 **Found by an existing test:** the first version wrote one file for each segment whatever its size, 82 MB there. Files are now cut at 32 MiB.
 
+## Lifted bars
+
+An upload drops the values of barred IDs, which may be those of an erased photo. So a lifting during a merge failed it, and the client uploaded the whole feed again. But a lifted ID has no row, and is
+merely absent. From the first lifting on, the merge now follows the rows of its dropped IDs like its others, and fails only if one appears. Reporting such an ID as barred would avoid
+even that, but the result would not be that of the merge's own version.
+
 ## Measurements
 
 `python -m benchmarks.table_size feed ROWS`: four nodes in two search groups, release builds, 16 cores of a busy machine. Five takedowns and five filtered searches a second run open loop meanwhile.

@@ -70,6 +70,34 @@ async fn an_upsert_obeys_the_bars_at_its_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lifting_fails_a_merge_only_if_the_id_has_a_row_again() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let mut history = Vec::new();
+    for write in [Write::Upsert(create_rows(0..5, 0)), Write::TakeDown(vec![1, 2, 3])] {
+        history.push((node.commit(write.clone()).await, write));
+    }
+    let write = Write::MergeComponents((0..6).map(|id| (id, 7)).collect());
+    let merge = node.pause_before_commit(node.commit(write.clone())).await;
+    let lift = Write::LiftTakedown(vec![1]);
+    history.push((node.commit(lift.clone()).await, lift));
+    let acknowledgment = merge.await;
+    assert_eq!((acknowledgment.row_count, acknowledgment.absent_count), (2, 2));
+    assert_eq!(acknowledgment.absent_ids, [1, 5]);
+    assert_eq!(acknowledgment.barred_ids, [2, 3]);
+    history.push((acknowledgment, write));
+
+    let write = Write::MergeComponents((0..6).map(|id| (id, 8)).collect());
+    let merge = node.pause_before_commit(node.try_commit(&write, None)).await;
+    for write in [Write::LiftTakedown(vec![2, 3]), Write::Upsert(create_rows([3], 1))] {
+        history.push((node.commit(write.clone()).await, write));
+    }
+    let error = merge.await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("ID 3 was lifted and its row written again"), "{error}");
+    assert_eq!(&cluster.read_head_rows().await, get_rows_at(&replay_history(history), u64::MAX));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_write_obeys_the_changes_that_move_into_files_before_its_commit() {
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     node.commit(Write::TakeDown(vec![1])).await;

@@ -12,6 +12,7 @@ mod patched_rows;
 pub(super) mod proposal;
 pub(super) mod restoration;
 pub(super) mod shuffled_values;
+mod unstaged;
 pub(super) mod value_key;
 
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pinrank_catalog::{Compare, Operation};
 use pinrank_core::api::{MAX_LISTED_IDS, count_listed_ids};
-use pinrank_core::{Error, Result, RowIdRef, RowIds, TableSchema};
+use pinrank_core::{Result, RowIds, TableSchema};
 use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -32,6 +33,7 @@ use self::part::{Part, WriteFiles};
 use self::patched_rows::check_patched_rows;
 use self::proposal::Proposal;
 use self::restoration::Restoration;
+use self::unstaged::UnstagedIds;
 use self::value_key::WriteKey;
 use crate::commit::idempotency::fence::Fence;
 use crate::commit::idempotency::write_identity::{IdentityScheme, WriteIdentity};
@@ -61,6 +63,7 @@ pub(super) struct Change {
     parts: Vec<Part>,
     placement: SegmentPlacement,
     barred: BarredIds,
+    unstaged: UnstagedIds,
     base: Option<BaseVersion>,
     /// The rows of an update or a merge, while they are known to have its values already.
     equal_rows: Option<RowSet>,
@@ -135,9 +138,10 @@ impl Change {
             Mutation::ReplaceValueKey => Some(WriteKey::generate(&files).await?),
             _ => None,
         };
-        let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
+        let (unstaged, mut id_lists) = (UnstagedIds::new(&request.mutation), Vec::new());
         match &*request.mutation {
             Mutation::Upsert(_) | Mutation::Merge(_) | Mutation::MergeBlobs(_) => {
+                id_lists.push(unstaged.ids.clone());
                 id_lists.extend(parts.iter().filter_map(|part| part.matches.share_ids()))
             }
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
@@ -159,6 +163,7 @@ impl Change {
             parts,
             placement,
             barred: BarredIds::new(id_lists),
+            unstaged,
             base: None,
             equal_rows: None,
             has_compared_values: false,
@@ -209,11 +214,7 @@ impl Change {
             self.barred = BarredIds::default();
         }
         self.barred.prepare(&snapshot.blocklist, &context.tables).await?;
-        if let Some(id) = self.find_lifted_id() {
-            return Err(Error::unavailable(format!(
-                "the takedown of ID {id} was lifted during the write; repeat the write"
-            )));
-        }
+        self.unstaged.prepare(&self.barred.ids, snapshot, writer).await?;
         if !self.has_usable_key(snapshot) {
             self.key =
                 Some(Box::pin(WriteKey::prepare(&context.tables, &self.files, snapshot)).await?);
@@ -277,7 +278,7 @@ impl Change {
         let has_matches = self.schema == snapshot.schema
             && self.has_usable_key(snapshot)
             && self.barred.rebase(&snapshot.blocklist)
-            && self.find_lifted_id().is_none()
+            && self.unstaged.rebase(&self.barred.ids, snapshot, recent)
             && self.parts.iter_mut().all(|part| part.matches.rebase(snapshot, recent));
         if !has_matches {
             return false;
@@ -485,19 +486,12 @@ impl Change {
         (create_identity(self.request.fingerprint), self.map_order.map(create_identity))
     }
 
-    /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.
-    fn find_lifted_id(&self) -> Option<RowIdRef<'_>> {
-        let mut barred_ids = self.barred.ids.iter();
-        // Both lists ascend.
-        let is_lifted = |&id: &RowIdRef| barred_ids.find(|&other| other >= id) != Some(id);
-        get_unstaged_ids(&self.request.mutation)?.iter().find(is_lifted)
-    }
-
     /// Returns the number of a merge's IDs that have neither a row nor a bar, and the first of them.
     /// The commit queue waits for it, so it does not visit the others.
     fn list_absent_ids(&self) -> (u64, RowIds) {
-        let mut count = get_unstaged_ids(&self.request.mutation).map_or(0, |ids| ids.len() as u64);
-        let mut absent_ids = Vec::new();
+        let mut count = self.unstaged.ids.len() as u64;
+        let mut absent_ids =
+            Vec::from_iter(self.unstaged.iter_absent_ids(&self.barred.ids).take(MAX_LISTED_IDS));
         for Part { matches, .. } in &self.parts {
             count += matches.get_ids().len() as u64 - matches.count_rows();
             let ids = matches.iter_absent_ids().filter(|&id| !self.barred.ids.contains(id));
@@ -540,8 +534,8 @@ impl Change {
             );
         }
         // A takedown since the base version is a change of its row too.
-        all_matches
-            .extend(get_unstaged_ids(&self.request.mutation).cloned().map(RowMatches::select_ids));
+        let unstaged_ids = Some(self.unstaged.ids.clone()).filter(|ids| !ids.is_empty());
+        all_matches.extend(unstaged_ids.map(RowMatches::select_ids));
         for matches in &mut all_matches {
             matches.prepare(&snapshot, &self.writer).await?;
         }
@@ -567,14 +561,5 @@ impl Change {
             Mutation::Restore { .. } => RowSet::from_snapshot(snapshot),
             _ => RowSet::from_matches(snapshot, matches),
         }
-    }
-}
-
-/// Returns the IDs that were dropped from the input of an upsert or a merge as barred.
-fn get_unstaged_ids(mutation: &Mutation) -> Option<&RowIds> {
-    match mutation {
-        Mutation::Upsert(input) | Mutation::MergeBlobs(input) => Some(&input.barred_ids),
-        Mutation::Merge(input) => Some(&input.barred_ids),
-        _ => None,
     }
 }
