@@ -33,3 +33,11 @@ The parts share one run of the whole import, whose ID holds their number. Anothe
 
 A job now reads up to a million rows of consecutive row groups, in chunks of 262,144 rows. A small input keeps shorter sequences, so that it still has 8 jobs. With stored blobs a full segment would be a
 commit of 52 GB, which could not be repeated from memory, so those chunks stay small.
+
+## Measurements
+
+`python -m benchmarks.import_parts`, one run, with everything on 4 cores of a busy machine. With vectors, 1, 2, 4 and 8 parts took 56, 33, 24 and 32 s, and the first part read 1,270, 719, 444 and 306 MB.
+So about 170 MB is read by every part, which bounds the gain on this input at 7.5 times. One part wrote 8 full segments. Several wrote 24, because a share of this size is a small input.
+
+**By reference, the rate hardly grew:** 1,830 rows a second with one part, and 2,045 with two. A write checks 32 objects at a time, which at 20 ms explains the first figure. The second may be the limit of
+MinIO and the Python proxy on those cores, but that is not confirmed. The runs with 4 and 8 parts were not finished.

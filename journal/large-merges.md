@@ -52,6 +52,12 @@ The smaller feed has three chunks and is not divided, so its gain is that of the
 had running totals, and was no better. In it, pins and commits were slow too, which suggests too few cores: four nodes on 16 cores each join 16 files at a time. That is not confirmed.
 The first search after the commit waits about 250 ms for filter codes.
 
+A run with 160 million rows on one node showed a second cause, in the phases of its slowest takedown: 258 of its 278 ms were spent in the commit queue, behind a merge whose commit took 400 ms and needed a file.
+By the code, that is the history's record: a bitmap of the changed rows, a bit for each row of the table, which is built, encoded and stored inside the queue. Sparse patches took those bitmaps out of
+the log entry, and the history brought them back. The joins of patch files now count against the limit of half of the cores; that change was not timed.
+
 ## What remains
+
+The record should name each sparse patch's file, from which the indexer can read the IDs, and only the positions deleted since. That is not built.
 
 The table's coordinator grew by 64 to 115 bytes for each row of the feed. By the data structures, 29 of them last until the commit, which is 6 GB for 200 million rows. It also sends every ID to every node of a group.
