@@ -173,15 +173,15 @@ def connect(
 ) -> Client:
     """Connect to a cluster, and return once a coordinator has accepted the token.
 
-    Args:
-        urls: Coordinators as `grpc://HOST:PORT` or `grpc+tls://HOST:PORT`, in a sequence or
-            separated by commas. Calls fail over among them. The default is `PINRANK_URL`. For a
-            gRPC proxy, the scheme is `flight` or `flight+tls`.
-        token: The access token. The default is `PINRANK_TOKEN`.
-        tls_ca: A PEM file of the authorities to trust. The default is `PINRANK_TLS_CA`, or else the
-            authorities of the operating system.
-        retry_timeout: The seconds for which a call is retried after its first failure (default 30).
-        buffer_bytes: The limit on the buffers of each open result (default 256 MiB).
+    - `urls`: coordinators as `grpc://HOST:PORT` or `grpc+tls://HOST:PORT`, in a sequence or
+      separated by commas. Calls fail over among them. The default is `PINRANK_URL`. For a gRPC
+      proxy, the scheme is `flight` or `flight+tls`.
+    - `token`: the access token. The default is `PINRANK_TOKEN`.
+    - `tls_ca`: a PEM file of the authorities to trust, which requires TLS in `urls`. The default
+      is `PINRANK_TLS_CA`, or else the authorities of the operating system.
+    - `retry_timeout`: the seconds for which a call is retried after its first failure (default 30).
+    - `buffer_bytes`: the memory limit of each open result (default 256 MiB). Batches that the
+      caller keeps do not count.
     """
     if urls is None:
         urls = _read_default("urls", "PINRANK_URL")
