@@ -276,7 +276,7 @@ Referenced objects and scoped tokens were only read, apart from the recorder's o
 
 ### Runs on 16 machines
 
-The same 16 faults ran twice; docs/development/fault-tests.md has the setup and the second run's waits.
+The same 16 faults ran twice; the next section has the setup and the second run's waits.
 
 | Commit | Requests: recorder, second model | Rows of the mixed load | Violations |
 | --- | --- | --- | --- |
@@ -303,6 +303,48 @@ request ID, so neither ever trusts such a refusal.
 **Wrong guesses.** A write of 19.4 s in the first run's window of the minority partition looked like a stall. It began just
 before the power loss. Erasures that never finished looked like a defect; emptied nodes block them until they are
 drained or removed, as documented.
+
+### The second run on 16 machines
+
+It includes power loss and slow disks. It uses only the default workload, and a build that predates
+assigned shards, filter codes, the cluster prefilter, hedged upserts and the shorter election timeout.
+
+16 virtual machines run a development build under `pinrank host`, with TLS, `--store none` and etcd 3.5.30: 5 etcd
+members and 5 fetch workers with 1 core each, 2 coordinators and 3 search nodes with 2, and a client with 6.
+Round trips take 2 ms or more, and the machines' speeds vary by up to a factor of 2. The client runs the recorder, a
+[second workload and model](#a-second-model), and the [mixed load](../docs/development/load-testing.md):
+
+```sh
+DATASET="--rows 50000 --blob-bytes 16384 --ingest-rows 100"
+pinrank-bench load $DATASET
+pinrank-bench run $DATASET --duration 320 --ingest-interval 10 --takedown-rate 5 --editor-rate 100 --batch-jobs 1 \
+    --batch-queries 20 --batch-row-rate 2000 --oracle-samples 100 --output run.bench
+# After the faults, read back every row and blob.
+pinrank-bench run $DATASET --batch-jobs 1 --batch-count 1 --batch-queries 1 --batch-k 200000 --output final.bench
+pinrank-bench verify run.bench final.bench --output verify.bench && pinrank-bench report *.bench
+```
+
+In one run of 320 s with 16 faults, **no guarantee was violated** in 26,452 recorded requests, the load's 2.2 million
+rows, or 273 queries that were recomputed by brute force. Requests failed only around the power loss on all servers.
+Besides, some writes with a `base_version` ended with `COMMIT_UNKNOWN`, because their retry was refused.
+
+The tables give the recorder's longest read / write or lease call, in seconds. That includes the client's retries, and
+excludes compaction, garbage collection and erasure. Without a fault it was 0.5 / 0.8.
+
+| Fault, for 8 s | Fetch worker | Search node | Coordinator | etcd leader |
+| --- | --- | --- | --- | --- |
+| Power loss | 0.5 / 0.8 | 0.6 / 1.0 | 0.9 / 0.8 | 1.7 / 1.9 |
+| Paused | 0.6 / 3.7 | 0.6 / 1.4 | 0.4 / 2.7 | not run |
+| Partitioned | 0.5 / 3.7 | 0.5 / 1.0 | 0.5 / 2.9 (worse of two) | 1.8 / 2.1 |
+
+| Fault | Waits | Failed requests |
+| --- | --- | --- |
+| The etcd leader's disk at 20 IOPS and 1 MiB/s for 12 s | 1.9 / 2.4 | 0 |
+| The etcd leader, a follower and one node of each role partitioned from the rest for 10 s | 1.9 / **7.1** | 0 |
+| Power loss on all 15 servers for about 10 s. One etcd member restarts with an empty disk, and one with an old one | 20.5 / 20.1 | 1,332 editors' searches and 6 recorded reads, by timeout or `OVERLOADED`; no write |
+| Two of five workers lost for good | 0.6 / 1.2 | 0. The final read ran before the repair had ended |
+
+Each fault ran once, so these are samples and not bounds.
 
 ## Sixth audit
 
