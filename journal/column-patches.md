@@ -72,3 +72,14 @@ Each feed sets 205 bytes in every row, while one client searches.
 Reading rows did not get dearer. With 600,000 rows, a feed in 70% of them and 60 one-row updates, the node's CPU for
 500 x top 1,000 with seven narrow columns was 957 and 987 ms before, and 762 and 917 ms after. Without patches it was 747 to
 827 ms. For one top 15 it was 3.8 to 4.6 ms in all those cases but one (5.3 ms, without patches).
+
+## Against the commit path of 0.1.0
+
+`python -m benchmarks.writes` on 4 local nodes, with 128 dimensions and random IDs, at a load average of 65 to 90 on 32 cores.
+
+| Scenario | Measurement | Copied rows | Patches |
+| --- | --- | --- | --- |
+| `takedowns`: 1 million rows, sequential, three alternating runs | Delete of 3 IDs, p50 | 7.5 to 8.1 ms | 4.5 to 6.9 ms |
+| | Update of 3 IDs, p50 | 17 to 27 ms | 4.3 to 7.7 ms |
+| `update`: 4 million rows on tmpfs, three updates | One column in 25% of the rows | 4.6 to 24 s | 0.035 to 0.052 s |
+| | Growth of all replicas | 0.5 to 3.4 GB | 0.5 MB |
