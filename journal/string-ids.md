@@ -59,3 +59,9 @@ The later builds also have unrelated commits. A first comparison, of one cluster
 
 The strongest one gives three tables IDs in the same order, sends them the same random writes, and requires corresponding results. So the integer table is the oracle for every read.
 Its strings include quotes, NUL, `7` and `07`, two forms of `é`, a pair that UTF-16 orders differently, and a common prefix of 252 bytes.
+
+## Memory of the history
+
+A test of eight conflicting updates of 2 million rows exceeded its 800 MiB. The first guess was the 16-byte key of the comparison's hash table. But without any write the node grew by
+380 to 620 MiB, and the build before `RowIds` failed too: 668 to 894 MiB, against 823 to 922. Its page faults were in growing vectors, which pointed to the history's indexer.
+Half the rows in a step, and fewer copies, took the test from 723 to 778 MiB to 602 to 724, in four runs each at the same time. The effect on the indexer's rate was not measured.

@@ -20,8 +20,8 @@ use crate::{RowAddress, Tables};
 
 /// The number of records in one catalog read: at most 16 MiB.
 const PAGE_RECORD_COUNT: usize = 256;
-/// Bounds the memory of a step, at about 40 MiB.
-const MAX_STEP_ROW_COUNT: usize = if cfg!(test) { 1000 } else { 1 << 18 };
+/// Bounds the memory of a step, at about 40 MiB for integer IDs.
+const MAX_STEP_ROW_COUNT: usize = if cfg!(test) { 1000 } else { 1 << 17 };
 
 /// What the runs contain.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -160,7 +160,9 @@ impl Indexer<'_> {
     }
 
     async fn add_rows(&mut self, version: u64, rows: &[ChangedRow]) -> Result<()> {
-        let mut addressed_rows = Vec::new();
+        // A vector that doubles leaves its copies resident until the allocator purges them.
+        self.entries.reserve(2 * rows.len());
+        let mut addressed_rows = Vec::with_capacity(rows.len());
         for &(write, change_type, ref name) in rows {
             match *name {
                 RowName::Id(ref id) => self.add_row(write, change_type, id.clone()),
@@ -176,7 +178,8 @@ impl Indexer<'_> {
                 self.tables.open_cache(self.keys.0).await?.get_version(read_version).await?;
             let is_present =
                 |row: &mut (_, _, RowAddress)| snapshot.find_segment(row.2.segment).is_some();
-            let rows = Vec::from_iter(addressed_rows.extract_if(.., is_present));
+            let mut rows = Vec::with_capacity(addressed_rows.len());
+            rows.extend(addressed_rows.extract_if(.., is_present));
             // One lost segment must not hide the IDs of the others.
             let loss_policy = self.loss_policy;
             for rows in rows.chunk_by(|left, right| {

@@ -188,7 +188,10 @@ impl PartWriter {
     /// Appends ascending `entries`, which follow all earlier ones.
     pub async fn append_entries(mut self, mut entries: Vec<Entry>) -> Result<Self> {
         self.entry_count += entries.len() as u64;
-        self.unwritten.append(&mut entries);
+        match self.unwritten.is_empty() {
+            true => self.unwritten = entries,
+            false => self.unwritten.append(&mut entries),
+        }
         run_bulk_computation(self.unwritten.len() >= BLOCK_ENTRY_COUNT, move || {
             let mut entries = std::mem::take(&mut self.unwritten);
             self.unwritten = entries.split_off(entries.len() - entries.len() % BLOCK_ENTRY_COUNT);
@@ -255,9 +258,12 @@ pub(super) fn merge_streams(streams: Vec<EntryStream>) -> EntryStream {
         let last_keys =
             inputs.iter().filter_map(|(_, buffer)| Some(&buffer.as_slice().last()?.key));
         let Some(last_key) = last_keys.min().cloned() else { return Ok(None) };
-        let mut entries = Vec::new();
+        let count_entries =
+            |buffer: &[Entry]| buffer.partition_point(|entry| entry.key <= last_key);
+        let counts = inputs.iter().map(|(_, buffer)| count_entries(buffer.as_slice()));
+        let mut entries = Vec::with_capacity(counts.sum());
         for (_, buffer) in &mut inputs {
-            let count = buffer.as_slice().partition_point(|entry| entry.key <= last_key);
+            let count = count_entries(buffer.as_slice());
             entries.extend(buffer.take(count));
         }
         Ok(Some((sort_entries(entries).await?, inputs)))
