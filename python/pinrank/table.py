@@ -314,13 +314,14 @@ class Table(Reader):
         """
         column_types = _native.list_column_types(pa.schema(columns or {}))
         definitions = [{"name": name, "type": type_name} for name, type_name in column_types]
+        # A node of 0.2.0 refuses these fields, even if they are empty.
+        fields = {"blob_columns": blob_columns, "reference_columns": reference_columns}
         return self._commit_action(
             "add_columns",
             _encode_conditions(base_version, table_id),
             request_id,
             columns=definitions,
-            blob_columns=blob_columns,
-            reference_columns=reference_columns,
+            **{field: names for field, names in fields.items() if names},
         )
 
     def add_vector_column(
