@@ -58,6 +58,20 @@ Bars do not say which were erasures, and an erasure of a barred ID adds none. So
 
 A restored table does not send its takedowns to its source's backups, or a drill would write to those of production.
 
+## Several series at one location
+
+At first a series knew only its table's name, and a restore read only its own series. Tests with three clusters in sequence, and with two at once, showed four faults.
+
+| Fault | Rule now |
+| --- | --- |
+| A restored table had sent takedowns to its new series. A restore of the source's backup, which is the newest until the new series has one, revived them | A series records its table's sources. A restore reads all related series, as it reads the related tables of its cluster |
+| After an erasure in the restored table, the source's backups had the row but were not marked | They are marked, if they precede the new series |
+| `prune --keep 1` on one cluster deleted all backups of a running cluster's table with that name | A series records its cluster. `keep` counts only the cluster's own series, and those of sources that had stopped before them |
+| `restore` took the newest backup of either cluster | It requires the ID if their periods overlap |
+
+Requiring only a minute without writes before a deletion would protect a running cluster, but not one that is down, which is when its backups matter.
+The price of the first rule is that a drill that backs up to the location of production adds its takedowns to later restores.
+
 ## Pruning beside a backup
 
 A lock would not stop a paused pruner. Instead a prune deletes only files that are dead in the table, which stay dead. The remaining race is a backup that read the table before that death. The prune changes a catalog key between

@@ -20,8 +20,8 @@ pub use client::{Catalog, FormatLevel, decode_stored_value, has_checksum_mismatc
 pub use cluster::{
     CallerVerifier, ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership,
     Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles, Zone,
-    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, run_timer_expiry,
-    split_batches,
+    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, read_cluster_id,
+    run_timer_expiry, split_batches,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential, check_etcd_version};

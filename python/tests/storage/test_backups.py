@@ -21,11 +21,15 @@ from support.s3 import S3
 ROWS = generate_photos(3000, blob_bytes=200)
 
 
-def run_backup(cluster, *arguments, error=None):
-    """Return the result of `pinrank backup`, which must fail with `error` if that is given."""
+def run_backup_process(cluster, *arguments):
     command = [BINARY_PATH, "backup", *map(str, arguments), "--json"]
     environment = os.environ | cluster.get_environment()
-    process = subprocess.run(command, env=environment, capture_output=True, text=True)
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def run_backup(cluster, *arguments, error=None):
+    """Return the result of `pinrank backup`, which must fail with `error` if that is given."""
+    process = run_backup_process(cluster, *arguments)
     assert (process.returncode == 0) == (error is None), process.stderr
     assert (error or "") in process.stderr
     return json.loads(process.stdout or "null")
@@ -115,9 +119,67 @@ def test_runbook_restores_a_lost_site_from_a_bucket(s3, tmp_path):
         assert len(list_backups(new, url)) == 3
 
         run_backup(new, "prune", "photos", url, "--keep=2", error="another cluster")
-        assert len(run_backup(new, "prune", "photos", url, "--keep=1")["deleted_backup_ids"]) == 2
+        run_backup(new, "prune", "photos", url, "--keep=1", error="another cluster")
+        arguments = ["prune", "photos", url, "--keep=1"]
+        wait_until(lambda: run_backup_process(new, *arguments).returncode == 0, timeout=120)
+        assert [backup["table_id"] for backup in list_backups(new, url)] == [
+            table.describe()["table_id"]
+        ]
         run_backup(new, "prune", "photos", url, "--keep=0")
         assert b"<Key>" not in s3.call("GET", "/backups", query="list-type=2")
+
+
+@pytest.mark.parametrize("is_backup_complete", [False, True])
+def test_restore_applies_takedowns_that_an_earlier_restore_has_sent(tmp_path, is_backup_complete):
+    location = tmp_path / "backups"
+    with Cluster(tmp_path / "first", node_count=1) as first:
+        table = create_table(first.connect_client(), "photos", ROWS[:10])
+        table.take_down([0])
+        table.lift_takedown([0])
+        table.upsert(ROWS[:1])
+        backup = run_backup(first, "create", "photos", location)
+    with Cluster(tmp_path / "second", node_count=1) as second:
+        run_backup(second, "restore", "photos", location, "--new-name=renamed")
+        table = second.connect_client().open_table("renamed")
+        if is_backup_complete:
+            table.take_down([1])
+        table_id = run_backup(second, "create", "renamed", location)["table_id"]
+        table.take_down([1, 2])
+        assert not list_backups(second, location)[1]["may_hold_erased_rows"]
+        table.erase([3])
+        wait_for_takedowns(second, location)
+        assert list_backups(second, location)[1]["may_hold_erased_rows"]
+    if not is_backup_complete:
+        (summary_path,) = location.glob(f"{table_id}-*/backups/*")
+        summary_path.unlink()
+    with Cluster(tmp_path / "third", node_count=1) as third:
+        result = run_backup(third, "restore", "photos", location)
+        assert result["backup_id"] == backup["backup_id"]
+        assert result["erasure_id"]
+        assert get_ids(read_rows(third.connect_client().open_table("photos"))) == [0, *range(4, 10)]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_clusters_with_one_table_name_keep_their_own_backups(cluster, tmp_path, is_restored):
+    name, location = f"shared-{is_restored}", tmp_path / "backups"
+    create_table(cluster.client, name, ROWS[:10])
+    backup_ids = [run_backup(cluster, "create", name, location)["backup_id"]]
+    with Cluster(tmp_path / "other", node_count=1) as other:
+        if is_restored:
+            run_backup(other, "restore", name, location)
+        else:
+            create_table(other.connect_client(), name, ROWS[:5])
+        other_ids = [run_backup(other, "create", name, location)["backup_id"] for _ in range(2)]
+        backup_ids.append(run_backup(cluster, "create", name, location)["backup_id"])
+
+        run_backup(other, "restore", name, location, "--new-name=copy", error="two clusters")
+        options = [f"--backup-id={backup_id}" for backup_id in backup_ids]
+        run_backup(other, "restore", name, location, "--new-name=copy", options[0])
+        run_backup(other, "prune", name, location, *options, error="another cluster")
+        for keep, backup_id in zip([1, 0], other_ids, strict=True):
+            result = run_backup(other, "prune", name, location, f"--keep={keep}")
+            assert result == {"deleted_backup_ids": [backup_id], "remaining_backup_count": 2 + keep}
+    assert [backup["backup_id"] for backup in list_backups(cluster, location)] == backup_ids[::-1]
 
 
 def test_backup_copies_only_new_files_and_its_restore_shares_none(cluster, tmp_path):
@@ -371,6 +433,8 @@ def test_unusable_locations_and_tokens_are_refused(cluster, tmp_path):
     create_table(cluster.client, "refusals", ROWS[:10])
     run_backup(cluster, "create", "refusals", "relative/path", error="absolute directory")
     run_backup(cluster, "create", "refusals", cluster.data_directory / "store/a", error="is inside")
+    indirect_path = cluster.data_directory / "state/../store/a"
+    run_backup(cluster, "create", "refusals", indirect_path, error="contains '..'")
     run_backup(cluster, "restore", "absent", tmp_path, error="has no backup")
     token = cluster.client.create_token("admin", tables=["refusals"])["token"]
     with pytest.MonkeyPatch.context() as patch:

@@ -15,7 +15,8 @@ use std::sync::Arc;
 pub use clock::ClusterClock;
 pub use identity::{
     CallerVerifier, Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient,
-    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, split_batches,
+    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, read_cluster_id,
+    split_batches,
 };
 pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};

@@ -1,6 +1,6 @@
 //! A directory or an S3 prefix that holds backups.
 
-use std::path::PathBuf;
+use std::path::{Component, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -77,6 +77,13 @@ impl Storage {
 fn parse_url(url: &str, config: &StorageConfig) -> Result<StoreLocation> {
     let location = match url.parse() {
         Ok(location @ StoreLocation::S3 { .. }) => location,
+        Ok(StoreLocation::Directory(path))
+            if path.components().any(|part| part == Component::ParentDir) =>
+        {
+            return Err(Error::invalid_argument(format!(
+                "url '{url:.255}' contains '..'; give an absolute directory without it"
+            )));
+        }
         Ok(StoreLocation::Directory(path)) if path.is_absolute() => {
             StoreLocation::Directory(path.components().collect())
         }

@@ -5,14 +5,16 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use pinrank_catalog::{Compare, KeyValue, Operation, Revision, Transaction, encode_record};
+use pinrank_catalog::{
+    Compare, KeyValue, Operation, Revision, Transaction, encode_record, read_cluster_id,
+};
 use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_storage::BackupLocation;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::series::{Progress, Series, SeriesAddress, TAKEDOWNS};
+use super::series::{Progress, Series, SeriesAddress, SeriesOrigin, TAKEDOWNS};
 use crate::{
     BlocklistRecord, DroppedBlocklist, SnapshotSelector, TableSelector, TableWriter, Tables,
 };
@@ -84,7 +86,12 @@ impl Feed {
             if let Some(entry) = tables.catalog().get(&key).await? {
                 return Self::decode(&entry);
             }
-            let series = Series::create(root, table.name, head.table_id).await?;
+            let origin = SeriesOrigin {
+                cluster_id: read_cluster_id(tables.catalog()).await?,
+                created_at: time,
+                lineage: tables.read_lineage(table).await?,
+            };
+            let series = Series::create(root, table.name, head.table_id, origin).await?;
             let progress =
                 Progress { time, takedown_version: head.version, last_erasure_version: 0 };
             series.write_progress(&progress).await?;

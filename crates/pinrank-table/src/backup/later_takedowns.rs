@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
-use pinrank_core::api::{BackupInfo, ChangeType, Lineage};
+use pinrank_core::api::{BackupInfo, ChangeType, Lineage, RelatedTable};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result, RowIds};
 use pinrank_rpc::Request;
+use pinrank_storage::BackupLocation;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -90,10 +91,54 @@ async fn read_sent_takedowns(
     Ok((records, version))
 }
 
+/// Returns the bars after `version` of a table of this cluster, and the version of its last erasure.
+async fn read_local_takedowns(
+    tables: &Tables,
+    RelatedTable { table: name, table_id, .. }: &RelatedTable,
+    version: u64,
+) -> Result<(Vec<BlocklistRecord>, u64)> {
+    if let Some(takedowns) = read_live_takedowns(tables, name, *table_id, version).await? {
+        return Ok(takedowns);
+    }
+    let erasures = tables.list_erasures(name).await?.into_iter();
+    let erasures = erasures.filter(|erasure| erasure.table_id == *table_id);
+    let erasure_version = erasures.map(|erasure| erasure.version).max().unwrap_or(0);
+    Ok((read_dropped_takedowns(tables, name, *table_id, version).await?, erasure_version))
+}
+
+/// Returns the bars after `version` that `series` holds, and the version of its last erasure.
+async fn read_saved_takedowns(
+    tables: &Tables,
+    series: &Series,
+    version: u64,
+) -> Result<(Vec<BlocklistRecord>, u64)> {
+    let mut records = Vec::new();
+    if let Some(backup) = series.list_backups().await?.first() {
+        let manifest = series.read_manifest(&backup.backup_id).await?;
+        records = read_sent_takedowns(series, backup, manifest.history_id).await?.0;
+        if backup.version > version {
+            let copies = series.location.open_storage(tables.catalog().clone());
+            let table = SavedTable::load(tables, copies, series.table_id, &manifest.keys).await?;
+            let head = table.build_head().await?;
+            let blocklist = table.tables.open_blocklist(&head.blocklist).await?;
+            records.extend(blocklist.list_records_since(version + 1).await?);
+        }
+    } else {
+        // The first backup of a series can take days, during which it receives takedowns.
+        let names = series.list_names(TAKEDOWNS).await?;
+        let objects = series.read_records::<TakedownObject>(TAKEDOWNS, names).await?;
+        records.extend(objects.into_iter().flat_map(|(_, object)| object.records));
+    }
+    records.retain(|record| record.version > version);
+    let progress = series.find_progress().await?;
+    Ok((records, progress.map_or(0, |progress| progress.last_erasure_version)))
+}
+
 impl TableWriter {
-    /// Reads those at the backup's location, and those of the related tables of this cluster.
+    /// Reads those of the backup's table and of its related tables, at `root` and in this cluster.
     pub(super) async fn read_later_takedowns(
         &self,
+        root: &BackupLocation,
         series: &Series,
         backup: &BackupInfo,
         history_id: Option<u64>,
@@ -111,31 +156,40 @@ impl TableWriter {
 
         let has_same_history = tables.storage().read_history_id().await? == history_id;
         let (sources, id_type) = (lineage.sources.clone(), table.get_id_type()?);
-        let related_tables =
+        let mut related_tables =
             tables.list_related_tables(&Vec::from_iter(sources.keys().copied())).await?;
-        for related in &related_tables {
-            let (name, table_id) = (&related.table[..], related.table_id);
+        let local_table_count = related_tables.len();
+        let mut related_series = Series::list(root).await?;
+        related_series.retain(|other| {
+            let mut table_ids = other.origin.lineage.sources.keys().chain([&other.table_id]);
+            other.table_id != series.table_id && table_ids.any(|id| sources.contains_key(id))
+        });
+        related_tables.extend(related_series.iter().map(|other| RelatedTable {
+            table: other.table.clone(),
+            table_id: other.table_id,
+            is_dropped: false,
+            lineage: other.origin.lineage.clone(),
+            gap: None,
+        }));
+        for (index, related) in related_tables.iter().enumerate() {
+            let table_id = related.table_id;
             let version = match table_id == series.table_id {
                 true if has_same_history => backup.version,
                 true => 0,
                 false => related.get_covered_version(&sources, &related_tables),
             };
-            let later = match read_live_takedowns(tables, name, table_id, version).await? {
-                Some((later, erasure_version)) => {
-                    has_erasure |= erasure_version > version;
-                    later
-                }
-                None => {
-                    let erasures = tables.list_erasures(name).await?;
-                    has_erasure |= erasures
-                        .iter()
-                        .any(|erasure| erasure.table_id == table_id && erasure.version > version);
-                    read_dropped_takedowns(tables, name, table_id, version).await?
+            let (later, erasure_version) = match index.checked_sub(local_table_count) {
+                None => read_local_takedowns(tables, related, version).await?,
+                Some(index) => {
+                    read_saved_takedowns(tables, &related_series[index], version).await?
                 }
             };
+            has_erasure |= erasure_version > version;
             let covered_version = lineage.sources.entry(table_id).or_default();
-            *covered_version =
-                later.first().map_or(version, |newest| newest.version).max(*covered_version);
+            *covered_version = later
+                .iter()
+                .map(|record| record.version)
+                .fold(version.max(*covered_version), u64::max);
             time = if table_id == series.table_id { start_time } else { time };
             records.extend(later.into_iter().filter_map(|record| {
                 Some(BlocklistRecord { id: record.id.as_ref().convert_by_text(id_type)?, ..record })

@@ -34,8 +34,8 @@ impl Tables {
     /// Lists the complete backups at a URL.
     pub async fn list_backups(&self, action: ListBackups) -> Result<BackupList> {
         let location = self.storage().open_backup_location(&action.url, false).await?;
-        let series = Series::list(&location, action.source_table.as_deref()).await?;
-        let backups = Series::list_all_backups(&series).await?;
+        let series = Series::list(&location).await?;
+        let backups = Series::list_all_backups(&series, action.source_table.as_deref()).await?;
         Ok(BackupList { backups: backups.into_iter().map(|(_, info)| info).collect() })
     }
 

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, HashSet};
 
 use chrono::Utc;
-use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value, read_cluster_id};
 use pinrank_core::api::{BackupInfo, PruneBackups, PrunedBackups};
-use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_core::{ClusterId, Error, FileId, FileRef, Result};
 use pinrank_storage::LiveFiles;
 
 use super::feed::{Feed, MAX_LAG, parse_versions};
@@ -40,27 +40,35 @@ impl Tables {
             }
         }
         let root = self.storage().open_backup_location(&url, false).await?;
-        let all_series = Series::list(&root, Some(&action.source_table)).await?;
+        let (all_series, table) = (Series::list(&root).await?, &action.source_table);
+        let cluster_id = read_cluster_id(self.catalog()).await?;
+        let managed_series = list_managed_series(&all_series, table, cluster_id).await?;
         if deletes_all {
             // A damaged object must not keep its series from being deleted.
-            let mut deleted_backup_ids = Vec::new();
-            for series in &all_series {
-                deleted_backup_ids.extend(series.list_names(SUMMARIES).await?);
-                self.delete_series(series, &feeds).await?;
+            let mut pruned = PrunedBackups::default();
+            for series in &managed_series {
+                pruned.deleted_backup_ids.extend(series.list_names(SUMMARIES).await?);
+                self.delete_series(series, &feeds, cluster_id).await?;
             }
-            return Ok(PrunedBackups { deleted_backup_ids, remaining_backup_count: 0 });
+            for series in all_series.iter().filter(|series| series.table == *table) {
+                pruned.remaining_backup_count += series.list_names(SUMMARIES).await?.len() as u64;
+            }
+            return Ok(pruned);
         }
-        let backups = Series::list_all_backups(&all_series).await?;
-        let infos = Vec::from_iter(backups.iter().map(|(_, info)| info));
-        let deleted_backup_ids = select_backups(&infos, &action)?;
-        for series in &all_series {
+        let backups = Series::list_all_backups(&all_series, Some(table)).await?;
+        let deleted_backup_ids = select_backups(&backups, &managed_series, &action)?;
+        // The series of other clusters are first, because only their deletion can be refused.
+        let mut named_series =
+            Vec::from_iter(all_series.iter().filter(|series| series.table == *table));
+        named_series.sort_by_key(|series| series.origin.cluster_id == cluster_id);
+        for series in named_series {
             let own_ids = backups.iter().filter(|(owner, _)| owner.address == series.address);
             let (selected, kept): (Vec<_>, Vec<_>) = (own_ids
                 .map(|(_, info)| info.backup_id.clone()))
             .partition(|id| deleted_backup_ids.contains(id));
             let feed = feeds.iter().find(|feed| feed.address.name == series.address.name);
             if kept.is_empty() && !selected.is_empty() {
-                self.delete_series(series, &feeds).await?;
+                self.delete_series(series, &feeds, cluster_id).await?;
             } else if feed.is_some() || !selected.is_empty() {
                 Box::pin(self.prune_series(series, feed, selected)).await?;
             }
@@ -76,7 +84,15 @@ impl Tables {
     }
 
     /// No later backup uses the series' directory.
-    async fn delete_series(&self, series: &Series, feeds: &[Feed]) -> Result<()> {
+    async fn delete_series(
+        &self,
+        series: &Series,
+        feeds: &[Feed],
+        cluster_id: Option<ClusterId>,
+    ) -> Result<()> {
+        if series.origin.cluster_id != cluster_id {
+            check_no_writer(series).await?;
+        }
         for feed in feeds.iter().filter(|feed| feed.address.name == series.address.name) {
             self.stop_feed(feed).await?;
         }
@@ -142,20 +158,53 @@ fn remove_files(file_ids: &mut HashSet<FileId>, files: &[FileRef]) {
     }
 }
 
+/// Lists the series of `table` that `keep` and `erased` apply to: those of the sources that had
+/// stopped before this cluster began its own, and then its own.
+async fn list_managed_series<'a>(
+    all_series: &'a [Series],
+    table: &str,
+    cluster_id: Option<ClusterId>,
+) -> Result<Vec<&'a Series>> {
+    let (own_series, other_series): (Vec<_>, Vec<_>) = (all_series.iter())
+        .filter(|series| series.table == table)
+        .partition(|series| series.origin.cluster_id == cluster_id);
+    let mut managed_series = Vec::new();
+    for other in other_series {
+        let copies = own_series.iter().filter(|own| own.has_source(other));
+        if let Some(start_time) = copies.map(|own| own.origin.created_at).max()
+            && other.find_progress().await?.is_some_and(|progress| progress.time <= start_time)
+        {
+            managed_series.push(other);
+        }
+    }
+    managed_series.extend(own_series);
+    Ok(managed_series)
+}
+
 /// `backups` are newest first.
-fn select_backups(backups: &[&BackupInfo], action: &PruneBackups) -> Result<Vec<String>> {
+fn select_backups(
+    backups: &[(&Series, BackupInfo)],
+    managed_series: &[&Series],
+    action: &PruneBackups,
+) -> Result<Vec<String>> {
     let PruneBackups { source_table: table, url, keep, backup_ids, erased } = action;
-    if let Some(id) = backup_ids.iter().find(|&id| backups.iter().all(|info| info.backup_id != *id))
+    if let Some(id) =
+        backup_ids.iter().find(|&id| backups.iter().all(|(_, info)| info.backup_id != *id))
     {
         return Err(Error::not_found(format!("{url} has no backup '{id:.64}' of table '{table}'")));
     }
-    let selected = backups.iter().enumerate().filter(|(index, info)| {
-        keep.is_some_and(|count| *index >= count)
-            || backup_ids.contains(&info.backup_id)
-            || *erased && info.may_hold_erased_rows
-    });
-    let selected_ids = Vec::from_iter(selected.map(|(_, info)| info.backup_id.clone()));
-    if !backups.is_empty() && selected_ids.len() == backups.len() {
+    let (mut selected_ids, mut managed_count, mut kept_count) = (Vec::new(), 0, 0);
+    for (series, info) in backups {
+        let mut is_selected = backup_ids.contains(&info.backup_id);
+        if managed_series.iter().any(|managed| managed.address == series.address) {
+            is_selected |= keep.is_some_and(|count| managed_count >= count)
+                || *erased && info.may_hold_erased_rows;
+            managed_count += 1;
+            kept_count += usize::from(!is_selected);
+        }
+        selected_ids.extend(is_selected.then(|| info.backup_id.clone()));
+    }
+    if managed_count > 0 && kept_count == 0 {
         return Err(Error::conflict(format!(
             "no backup of table '{table}' would remain; create one first, or set keep to 0"
         )));

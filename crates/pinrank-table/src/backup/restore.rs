@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use futures::TryStreamExt;
-use pinrank_core::api::{RestoreBackup, RestoredBackup};
+use pinrank_core::api::{BackupInfo, RestoreBackup, RestoredBackup};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result};
 use pinrank_rpc::Request;
@@ -81,6 +81,31 @@ impl RestoreFiles {
     }
 }
 
+/// `backups` are newest first.
+fn select_backup<'a>(
+    backups: &'a [(&'a Series, BackupInfo)],
+    action: &RestoreBackup,
+) -> Result<(&'a Series, &'a BackupInfo)> {
+    let RestoreBackup { source_table: table, url, backup_id, .. } = action;
+    let is_selected = |info: &BackupInfo| backup_id.as_ref().is_none_or(|id| *id == info.backup_id);
+    let (series, backup) = backups.iter().find(|(_, info)| is_selected(info)).ok_or_else(|| {
+        let id = backup_id.as_ref().map_or(String::new(), |id| format!(" '{id:.64}'"));
+        Error::not_found(format!("{url} has no backup{id} of table '{table:.255}'"))
+    })?;
+    let concurrent_backup = backups.iter().find(|(other, info)| {
+        other.origin.cluster_id != series.origin.cluster_id
+            && info.takedowns_until > series.origin.created_at
+    });
+    match concurrent_backup.filter(|_| backup_id.is_none()) {
+        None => Ok((series, backup)),
+        Some((_, other)) => Err(Error::invalid_argument(format!(
+            "two clusters have backed up a table '{table}' to {url} in the same period, and their \
+             newest backups are {} and {}; set backup_id",
+            backup.backup_id, other.backup_id
+        ))),
+    }
+}
+
 impl TableWriter {
     /// Returns once the table exists. A repeat continues a cancelled or failed call.
     pub async fn restore_backup(&self, action: RestoreBackup) -> Result<RestoredBackup> {
@@ -93,29 +118,21 @@ impl TableWriter {
             return Ok(result);
         }
         let root = tables.storage().open_backup_location(&action.url, false).await?;
-        let all_series = Series::list(&root, Some(&action.source_table)).await?;
-        let mut backups = Series::list_all_backups(&all_series).await?.into_iter();
-        let is_selected = |id| action.backup_id.as_ref().is_none_or(|selected| *selected == id);
-        let (series, backup) =
-            backups.find(|(_, info)| is_selected(info.backup_id.clone())).ok_or_else(|| {
-                let id =
-                    action.backup_id.as_ref().map_or(String::new(), |id| format!(" '{id:.64}'"));
-                Error::not_found(format!(
-                    "{} has no backup{id} of table '{:.255}'",
-                    action.url, action.source_table
-                ))
-            })?;
+        let all_series = Series::list(&root).await?;
+        let backups = Series::list_all_backups(&all_series, Some(&action.source_table)).await?;
+        let (series, backup) = select_backup(&backups, &action)?;
         let restore_table = async {
             let manifest = series.read_manifest(&backup.backup_id).await?;
             let copies = series.location.open_storage(tables.catalog().clone());
             let table = SavedTable::load(tables, copies, series.table_id, &manifest.keys).await?;
             let restore = OpenRestore::open(tables, name, &series.address.name).await?;
             let renaming = self.upload_copies(series, &table, &restore).await?;
-            let takedowns =
-                self.read_later_takedowns(series, &backup, manifest.history_id, &table).await?;
+            let takedowns = self
+                .read_later_takedowns(&root, series, backup, manifest.history_id, &table)
+                .await?;
             let publication =
                 Publication { restore: &restore, table: &table, renaming: &renaming, takedowns };
-            Box::pin(self.publish_table(publication, &backup, action.request_id.clone())).await
+            Box::pin(self.publish_table(publication, backup, action.request_id.clone())).await
         };
         Box::pin(restore_table).await.map_err(|error| match error.code {
             ErrorCode::DataCorrupted => {

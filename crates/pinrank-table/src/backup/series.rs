@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use pinrank_core::api::BackupInfo;
-use pinrank_core::{Error, FileRef, Result, TableId};
+use pinrank_core::api::{BackupInfo, Lineage};
+use pinrank_core::{ClusterId, Error, FileRef, Result, TableId};
 use pinrank_storage::{ArchivedKeys, BackupLocation, Storage};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,16 @@ pub(super) struct SeriesAddress {
 #[derive(Serialize, Deserialize)]
 struct Identity {
     table: String,
+    origin: SeriesOrigin,
+}
+
+/// Relates a series to the others at its URL.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SeriesOrigin {
+    pub cluster_id: Option<ClusterId>,
+    pub created_at: DateTime<Utc>,
+    /// That of the table at `created_at`.
+    pub lineage: Lineage,
 }
 
 /// What the table's cluster has sent.
@@ -73,13 +83,19 @@ pub(super) struct Series {
     pub address: SeriesAddress,
     pub table: String,
     pub table_id: TableId,
+    pub origin: SeriesOrigin,
     pub location: BackupLocation,
 }
 
 impl Series {
-    pub async fn create(root: &BackupLocation, table: &str, table_id: TableId) -> Result<Self> {
+    pub async fn create(
+        root: &BackupLocation,
+        table: &str,
+        table_id: TableId,
+        origin: SeriesOrigin,
+    ) -> Result<Self> {
         let name = format!("{table_id}-{:016x}", rand::random::<u64>());
-        let identity = Identity { table: table.to_owned() };
+        let identity = Identity { table: table.to_owned(), origin };
         root.select_directory(&name).write_record(IDENTITY_PATH, &identity).await?;
         Self::open_existing(root, &name).await
     }
@@ -107,27 +123,52 @@ impl Series {
         let location = root.select_directory(name);
         let address = SeriesAddress { url: root.get_url().to_owned(), name: name.to_owned() };
         let identity = location.read_record(IDENTITY_PATH).await?;
-        Ok(identity.map(|Identity { table }| Self { address, table, table_id, location }))
+        Ok(identity.map(|Identity { table, origin }| Self {
+            address,
+            table,
+            table_id,
+            origin,
+            location,
+        }))
     }
 
-    /// Lists the series of all tables that were named `table`, or else of all tables.
-    pub async fn list(root: &BackupLocation, table: Option<&str>) -> Result<Vec<Self>> {
+    /// Lists the series of all tables.
+    pub async fn list(root: &BackupLocation) -> Result<Vec<Self>> {
         let mut series = Vec::new();
         for name in root.list_directories().await? {
             series.extend(Self::find(root, &name).await?);
         }
-        series.retain(|series| table.is_none_or(|table| series.table == table));
         Ok(series)
     }
 
-    /// Lists the complete backups of all `series`, newest first.
-    pub async fn list_all_backups(series: &[Self]) -> Result<Vec<(&Self, BackupInfo)>> {
+    /// Lists the complete backups of the tables that were named `table`, or else of all, newest first.
+    pub async fn list_all_backups<'a>(
+        all_series: &'a [Self],
+        table: Option<&str>,
+    ) -> Result<Vec<(&'a Self, BackupInfo)>> {
         let mut backups = Vec::new();
-        for series in series {
-            backups.extend(series.list_backups().await?.into_iter().map(|info| (series, info)));
+        for series in
+            all_series.iter().filter(|series| table.is_none_or(|name| series.table == name))
+        {
+            let mut infos = series.list_backups().await?;
+            // An erasure in a restored table also concerns the backups that it may have come from.
+            for copy in all_series.iter().filter(|copy| copy.has_source(series)) {
+                let SeriesOrigin { created_at, lineage, .. } = &copy.origin;
+                let has_erasure = (copy.find_progress().await?)
+                    .is_some_and(|progress| progress.last_erasure_version > lineage.copied_version);
+                for info in &mut infos {
+                    info.may_hold_erased_rows |= has_erasure && info.created_at < *created_at;
+                }
+            }
+            backups.extend(infos.into_iter().map(|info| (series, info)));
         }
         backups.sort_by_key(|(_, info)| Reverse(info.created_at));
         Ok(backups)
+    }
+
+    /// Returns whether the table's rows may come from that of `other`.
+    pub fn has_source(&self, other: &Self) -> bool {
+        self.origin.lineage.sources.contains_key(&other.table_id)
     }
 
     /// Lists the complete backups, newest first.
@@ -161,9 +202,13 @@ impl Series {
         }
     }
 
+    /// A series lacks it during its creation and its deletion.
+    pub async fn find_progress(&self) -> Result<Option<Progress>> {
+        self.location.read_record(PROGRESS_PATH).await
+    }
+
     pub async fn read_progress(&self) -> Result<Progress> {
-        let progress = self.location.read_record(PROGRESS_PATH).await?;
-        progress.ok_or_else(|| self.create_missing_error(PROGRESS_PATH))
+        self.find_progress().await?.ok_or_else(|| self.create_missing_error(PROGRESS_PATH))
     }
 
     pub async fn write_progress(&self, progress: &Progress) -> Result<()> {

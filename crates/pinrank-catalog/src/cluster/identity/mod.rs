@@ -278,7 +278,8 @@ fn load_evidence(path: &Path, identity: StoredIdentity) -> Result<Option<Evidenc
     Ok(read_evidence(path, node_id).map_err(Error::unavailable)?.or(revision_evidence))
 }
 
-async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
+/// Returns `None` until the cluster's first node has started.
+pub async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
     catalog.get_in_background(CLUSTER_ID_KEY).await?.as_ref().map(decode_cluster_id).transpose()
 }
 
