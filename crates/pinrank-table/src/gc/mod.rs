@@ -241,6 +241,11 @@ impl Tables {
         let mut planner = planner.lock().await;
         let mut view = log.read_view().await?;
         loop {
+            // A drop ends the protection of all versions. Only `collect_dropped_table` may delete
+            // them, because it has copied their bars.
+            if view.state.is_dropped() && floor != TableState::DROPPED_FLOOR {
+                return Err(log.create_dropped_error());
+            }
             // Other collectors may keep raising the floor. That garbage is theirs to collect.
             if view.collector.base_version >= floor {
                 view.first_protected_version = view.collector.base_version;

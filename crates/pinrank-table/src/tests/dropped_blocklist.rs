@@ -3,14 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use pinrank_catalog::{Catalog, FormatLevel};
+use pinrank_catalog::{Catalog, FaultConfig, FormatLevel};
 use pinrank_core::{ErrorCode, Result, RowIds, TableId};
 use pinrank_storage::LiveFiles;
 
 use super::fixture::*;
 use super::gc::lose_file;
 use crate::keys::{REGISTRY_PREFIX, TableKeys};
-use crate::{BlocklistChange, BlocklistEdit, BlocklistEntry, DroppedBlocklist, Tables};
+use crate::{
+    BlocklistChange, BlocklistEdit, BlocklistEntry, DroppedBlocklist, SnapshotSelector, Tables,
+};
 
 /// Too many IDs for a catalog value.
 const MANY_IDS: Range<i64> = 100..50_100;
@@ -66,6 +68,26 @@ async fn bars_outlive_the_collection_until_they_are_discarded() -> Result<()> {
         assert_eq!(cluster.assert_no_orphans().await?, 0);
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_that_overlaps_the_drop_keeps_the_bars() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    // The collection raises the floor, and then waits for the range lease of this pin.
+    let _pin = cluster.node.pin(TABLE, SnapshotSelector::Latest).await?;
+    change_blocklist(&cluster, 1..3, true).await?;
+    let drop_table = async {
+        sleep_seconds(1).await;
+        let (node, injector) = cluster.start_faulty_node(0, FaultConfig::default());
+        let table_id = node.drop_table(TABLE).await;
+        // This node cannot copy the bars in the background.
+        injector.set_config(FaultConfig { lost_request_probability: 1.0, ..Default::default() });
+        table_id
+    };
+    let (collection, table_id) = tokio::join!(cluster.node.collect_garbage(TABLE), drop_table);
+    assert_eq!(read_kept_ids(&cluster.node, table_id?).await?, (vec![1, 2], None));
+    assert_error_code(collection, ErrorCode::NotFound);
+    cluster.node.collect_dropped_tables().await
 }
 
 #[tokio::test(start_paused = true)]
