@@ -135,3 +135,19 @@ A stress test found these with real processes. `python/tests/search/test_search_
 
 **Wrong guess:** that a killed node's membership has ended after 12 rounds, or 6 s. In the first run with real processes, six replacements stopped waiting then and joined as additional members, beside six
 missing ones. They now wait for 60 rounds, and a controller resigns after 24.
+
+## The cost of outliers
+
+On separate machines, a steeper cost above 1.2 times the median node's delay [took slow nodes out of the tail](time-breakdown.md#the-second-comparison). It also divides more requests,
+and the simulation of shared hosts then exceeded its limit of 1.2 parts for each node. Seeds 1 to 3:
+
+| Threshold; exponent; cost of a part | Parts for each node | p99, ms |
+| --- | --- | --- |
+| No cost for outliers; 1 | 1.17, 1.17, 1.20 | 140, 154, 131 |
+| 1.2; 24; 1, as on the machines | 1.22, 1.24, 1.23 | 139, 153, 127 |
+| 1.4; 24; 1 | 1.19, 1.21, 1.20 | 139, 154, 130 |
+| 1.2; 12; 1.5 | 1.18, 1.19, 1.20 | 141, 150, 129 |
+| **1.2; 24; 2** | 1.19, 1.20, 1.20 | 150, 154, 130 |
+| 1.2; 24; 3 | 1.17, 1.17, 1.18 | 146, 152, 132 |
+
+The simulation does not reproduce the machines' gain, so it cannot choose among these. We kept the measured threshold and exponent, and raised the cost of a part just enough. That cost has not run on machines.

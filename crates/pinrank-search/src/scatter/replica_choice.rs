@@ -21,9 +21,9 @@ const OUTLIER_EXPONENT: f64 = 24.0;
 /// they damp the swings that the averaged delay alone causes near capacity.
 const PENDING_EXPONENT: f64 = 4.0;
 const PENDING_TOLERANCE: f64 = 4.0;
-/// What a request pays for one more part, as the cost of the nodes of a whole part. With the exponent,
-/// a request accepts nodes that are 13% slower for that part to save one.
-pub(super) const PART_COST: f64 = 1.0;
+/// What a request pays for one more part, as the cost of the nodes of a whole part. With the exponents,
+/// a request accepts nodes that are 22% slower for that part to save one.
+pub(super) const PART_COST: f64 = 2.0;
 /// Added to every delay, so that the differences between idle nodes cause no further parts.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(15);
 /// Delays are averaged over about this time. With 1 s, a node that slows down builds a long queue.
