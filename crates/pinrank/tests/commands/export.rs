@@ -146,12 +146,14 @@ async fn export_of_format_1_with_lance_descriptors_is_imported() {
 }
 
 #[tokio::test]
-async fn exports_of_formats_2_and_3_are_imported_with_their_takedowns() {
+async fn exports_of_formats_2_to_4_are_imported_with_their_takedowns() {
     let shell = Shell::start().await;
     shell.write_file("second.parquet", include_bytes!("../fixtures/export-2.parquet"));
     shell.write_file("third.parquet", include_bytes!("../fixtures/export-3.parquet"));
+    shell.write_file("fourth.parquet", include_bytes!("../fixtures/export-4.parquet"));
+    let last_time = "+292277026596-12-04T15:30:07";
     for (table, expires_at) in
-        [("second", "9999-12-31T23:59:59"), ("third", "+292277026596-12-04T15:30:07")]
+        [("second", "9999-12-31T23:59:59"), ("third", last_time), ("fourth", last_time)]
     {
         shell.run_command(&format!("import {table} {table}.parquet"));
         let expected = json!({

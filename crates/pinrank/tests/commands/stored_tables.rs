@@ -8,7 +8,7 @@ use base64::prelude::*;
 use serde_json::{Value, json};
 use walkdir::WalkDir;
 
-use crate::harness::Shell;
+use crate::harness::{Shell, wait_until};
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// The subdirectories of each fixture, with their options of `cluster up`.
@@ -19,6 +19,8 @@ const STORED_PATHS: [&str; 4] = ["catalog.db", "store", "node-0/identity.json", 
 /// The catalog records the fingerprint of the cluster's secret, so all fixtures use this public one.
 const SECRET: &str = "0000000000000000000000000000000000000000000000000000000000000000";
 const DELETE: &str = "delete photos --ids 2,5 --request-id takedown";
+/// So many takedowns are moved into bar files.
+const TAKEDOWN_COUNT: usize = 256;
 
 /// The captions are so long that the first segment has its pack list in a separate file.
 fn create_row(id: i64) -> Value {
@@ -114,6 +116,47 @@ fn check_history(shell: &Shell, format_version: u32) {
     check_rows(shell, "--tag original", &[7, 6, 5, 4, 3, 2, 1, 0], false);
 }
 
+/// Writes the table `works`, which has the formats of level 2. Fixtures have it from format 6 on.
+fn write_works(shell: &Shell) {
+    let create_work = |id| json!({"id": id, "embedding": [1.0, 0.5], "credit": "agency"});
+    shell.write_json_lines("works.jsonl", ["007", "7", "barred-0"].map(create_work));
+    shell.run_command("import works works.jsonl --id-type string");
+    for index in 0..TAKEDOWN_COUNT {
+        shell.run_command(&format!("take-down works --ids barred-{index} --reason expired"));
+    }
+    let vectors = [("007", 1), ("7", 2)].map(|(id, x)| json!({"id": id, "second": [x, 0, 0]}));
+    shell.write_json_lines("vectors.jsonl", vectors);
+    for line in [
+        "table add-vector-column works second --dimension 3 --metric dot",
+        "merge works vectors.jsonl",
+        "table drop-columns works credit",
+        "compact works --purge",
+        "table set-retention works --versions 1 --seconds 0",
+        "gc works",
+    ] {
+        shell.run_command(line);
+    }
+}
+
+fn check_works(shell: &Shell) {
+    let expected = [(0, "7", 2.0), (1, "007", 1.0)].map(|(rank, id, score)| {
+        json!({
+            "_query_index": 0, "_rank": rank, "_score": score,
+            "id": id, "embedding": [1.0, 0.5], "second": [score, 0.0, 0.0],
+        })
+    });
+    let search = "search works --vector-column second --vector 1,0,0 --columns *";
+    assert_eq!(shell.read_rows(search), expected);
+    assert_eq!(shell.read_result("list-takedowns works")["id_count"], TAKEDOWN_COUNT);
+    let writes = shell.read_rows("history works --ids barred-0");
+    let operations = Vec::from_iter(writes.iter().map(|write| &write["operation"]));
+    assert_eq!(operations, ["upsert", "take_down"]);
+
+    shell.write_json_lines("barred.jsonl", [json!({"id": "barred-0", "embedding": [1.0, 0.5]})]);
+    assert_eq!(shell.read_result("import works barred.jsonl")["row_count"], 0);
+    assert_eq!(shell.read_rows(search), expected);
+}
+
 fn copy_stored_files(source: &Path, destination: &Path) {
     for entry in WalkDir::new(source) {
         let path = entry.unwrap().into_path();
@@ -137,7 +180,12 @@ async fn every_fixture_opens_with_all_its_rows() {
             shell.write_file("data/secret", SECRET);
             copy_stored_files(&fixture.join(variant), &shell.get_path("data"));
             let (_, version) = fixture.to_str().unwrap().rsplit_once("format-").unwrap();
-            check_history(&shell.start_cluster(1, options).await, version.parse().unwrap());
+            let (shell, version) =
+                (shell.start_cluster(1, options).await, version.parse().unwrap());
+            check_history(&shell, version);
+            if version >= 6 {
+                check_works(&shell);
+            }
         }
     }
 }
@@ -153,6 +201,11 @@ async fn create_fixture() {
         shell.write_file("data/secret", SECRET);
         let mut shell = shell.start_cluster(1, options).await;
         write_history(&shell);
+        write_works(&shell);
+        shell.cluster.take().unwrap().stop().await.unwrap();
+        // A restart replaces the archive's hundreds of objects by one.
+        let mut shell = shell.start_cluster(1, options).await;
+        wait_until(|| shell.list_directory("data/store/pinrank-archive").len() < 10);
         shell.cluster.take().unwrap().stop().await.unwrap();
         copy_stored_files(&shell.get_path("data"), &fixture.join(variant));
     }
