@@ -22,3 +22,4 @@ and `test_row_whose_list_items_exceed_the_memory_of_the_node_is_refused`.
 **Cost.** A conversion of over 16 MiB waits behind a very long row, also if it is of another table.
 
 **Since then,** a [limit on rows](../row-limit.md) has replaced the check against the receiving node's memory, and its test.
+With rows of that size, 16 encoders ran beside the decoders, and 70 concurrent upserts took up to 1,854 MiB. Encoders now share 512 MiB, which is 8 such rows.

@@ -102,9 +102,9 @@ impl Consumer {
             Self::BulkReads => capacity_bytes / 8 * 5,
             Self::UncommittedIds => usize::MAX,
             Self::JsonRows | Self::JsonBatches => 256 << 20,
-            Self::RequestFrames => 512 << 20,
+            Self::RequestFrames | Self::Encoders => 512 << 20,
             Self::UploadRows => 768 << 20,
-            Self::LargeRows | Self::Encoders | Self::Conversions => 1 << 30,
+            Self::LargeRows | Self::Conversions => 1 << 30,
             Self::FlightMessages | Self::DecompressedMessages | Self::Dictionaries => {
                 i32::MAX as usize
             }
