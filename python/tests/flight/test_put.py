@@ -105,7 +105,7 @@ def test_upsert_needs_the_required_columns_and_no_others(stock_client, photos):
     [
         ({"metric": "hamming"}, "hamming"),
         ({"id_column": "missing"}, "missing"),
-        ({"id_column": "caption"}, "caption"),
+        ({"id_column": "image"}, "image"),
         ({"vector_column": "caption"}, "caption"),
         ({"blob_columns": ["agency_id"]}, "agency_id"),
         ({"dimension": 9}, "9"),
