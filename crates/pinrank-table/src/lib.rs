@@ -40,7 +40,8 @@ pub use history::parse_cursor_version;
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
 pub use keys::validate_name;
 pub use lease::{
-    LeaseRequester, MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, REVOKED_TOKEN_PREFIX, SnapshotSelector,
+    LeaseRequester, LeaseShare, MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, REVOKED_TOKEN_PREFIX,
+    SnapshotSelector,
 };
 use log::compare_head;
 pub use log::{LogEntry, PatchEdit, PayloadFormat, PreparedAppend};

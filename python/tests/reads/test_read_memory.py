@@ -153,11 +153,14 @@ def test_ended_streams_free_their_memory_without_being_read(cluster, client, lar
             streams[0].read_all()
 
 
-def test_page_is_cut_off_at_its_timeout(cluster, client):
+def create_long_captions(client):
     rows = create_rows(range(500), generate_vectors(500), caption=["x" * 100_000] * 500)
-    table = create_table(client, "photos", rows)
+    return create_table(client, "photos", rows)
+
+
+def stall_page_until_timeout(cluster, **options):
     timeout_seconds, headers = 5, {"authorization": f"Bearer {cluster.token}"}
-    body = json.dumps({"scan": True, "limit": 499, "timeout_ms": 1000 * timeout_seconds})
+    body = json.dumps({"scan": True, "limit": 499, "timeout_ms": 1000 * timeout_seconds} | options)
     with closing(open_connection(cluster)) as connection:
         connection.request("POST", "/v1/tables/photos/search", body, headers)
         with connection.getresponse() as response:
@@ -165,7 +168,24 @@ def test_page_is_cut_off_at_its_timeout(cluster, client):
             time.sleep(timeout_seconds)
             with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
                 response.read()
+
+
+@pytest.mark.parametrize("options", [{}, {"version": 1}], ids=["shared", "exclusive"])
+def test_page_is_cut_off_at_its_timeout(cluster, client, options):
+    table = create_long_captions(client)
+    stall_page_until_timeout(cluster, **options)
     wait_until(lambda: not table.list_leases(), timeout=30)
+    page = post_search(cluster, "photos", scan=True, limit=1, **options).json()
+    assert post_search(cluster, "photos", page_token=page["next_page_token"]).ok
+
+
+def test_cut_off_page_keeps_a_lease_that_another_page_shares(cluster, client):
+    table = create_long_captions(client)
+    page = post_search(cluster, "photos", scan=True, limit=1).json()
+    [lease] = table.list_leases()
+    stall_page_until_timeout(cluster)
+    assert post_search(cluster, "photos", page_token=page["next_page_token"]).ok
+    assert lease["lease"] in [item["lease"] for item in table.list_leases()]
 
 
 def test_reads_of_a_tag_take_little_memory_after_a_large_takedown(cluster, client):

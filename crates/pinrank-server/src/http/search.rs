@@ -167,7 +167,7 @@ async fn read_page(
     let mut slices = rows.encode_slices(header.blob_columns.clone(), linker).boxed();
     // A column that cannot be encoded fails here, before the status is sent.
     let first_slice = slices.try_next().await?.unwrap_or_default();
-    let mut new_session = None;
+    let mut new_lease = None;
     if let Some((session, _)) = header.session {
         if request.lease.is_some() {
             coordinator.keep_read(caller, KeepRead(session)).await?;
@@ -179,8 +179,7 @@ async fn read_page(
                 coordinator.keep_read(caller, KeepRead(session)).await?;
             }
             coordinator.close_read(CloseRead { session, release_lease }).await?;
-            guard.keep_session();
-            new_session = (!release_lease && !is_shared).then(|| (coordinator.clone(), session));
+            new_lease = guard.keep_session().filter(|_| !release_lease);
         }
     }
     api.context.authenticator.confirm_caller(caller)?;
@@ -190,10 +189,8 @@ async fn read_page(
             error = token_end => error,
             error = timeout => error,
         };
-        if let Some((coordinator, session)) = new_session {
-            // If this fails, the lease expires after its TTL.
-            let close = CloseRead { session, release_lease: true };
-            tokio::spawn(async move { coordinator.close_read(close).await });
+        if let Some(lease) = new_lease {
+            lease.release_lease();
         }
         error
     };

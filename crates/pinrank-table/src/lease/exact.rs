@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::hold::{Hold, Holder, LeaseTerms};
+use super::share::{LeaseShare, SharedLease};
 use super::{LeaseRequester, Pin, REVOKED_TOKEN_PREFIX, make_retryable};
 use crate::Tables;
 use crate::keys::format_lease_key;
@@ -40,7 +41,7 @@ pub(crate) struct LeaseCache {
     /// When this node sent its last successful grant or renewal.
     renewal_times: Cache<LeaseId, Instant>,
     /// The lease that [`Tables::share_lease`] hands out for each snapshot and TTL.
-    shared_leases: moka::future::Cache<(SnapshotId, Duration), LeaseId>,
+    shared_leases: moka::future::Cache<(SnapshotId, Duration), SharedLease>,
 }
 
 impl LeaseCache {
@@ -135,18 +136,26 @@ impl Tables {
         }
     }
 
-    /// Returns a live lease on the version of `pin` that lasts at least `ttl` without a renewal.
-    /// Callers on this node share it, so no client may learn its ID.
-    pub async fn share_lease(&self, pin: &Pin, ttl: Duration) -> Result<LeaseId> {
+    /// Returns a share of a live lease on the version of `pin` that lasts at least `ttl` without a
+    /// renewal. Callers on this node share it, so no client may learn its ID.
+    pub async fn share_lease(&self, pin: &Pin, ttl: Duration) -> Result<LeaseShare> {
         let (leases, key) = (&self.inner.lease_cache.shared_leases, (pin.snapshot().id, ttl));
-        if let Some(lease) = leases.get(&key).await {
-            match self.check_lease(lease).await {
-                Err(error) if error.code == ErrorCode::LeaseLost => leases.invalidate(&key).await,
-                outcome => return outcome.map(|_| lease),
+        loop {
+            let grant = async {
+                Ok(SharedLease::new(self.grant_lease(pin, ttl + SHARED_TTL_MARGIN).await?.lease))
+            };
+            let entry = leases.entry(key).or_try_insert_with(grant).await;
+            let entry = entry.map_err(Arc::<Error>::unwrap_or_clone)?;
+            let is_live = entry.is_fresh()
+                || match self.check_lease(entry.value().id).await {
+                    Err(error) if error.code == ErrorCode::LeaseLost => false,
+                    outcome => outcome.map(|_| true)?,
+                };
+            if is_live && let Some(share) = entry.into_value().add_share() {
+                return Ok(share);
             }
+            leases.invalidate(&key).await;
         }
-        let grant = async { Ok(self.grant_lease(pin, ttl + SHARED_TTL_MARGIN).await?.lease) };
-        leases.try_get_with(key, grant).await.map_err(Arc::unwrap_or_clone)
     }
 
     /// Returns what the lease holds, or `LEASE_LOST`. The read is linearizable.

@@ -9,6 +9,7 @@ mod hold;
 mod owner;
 mod pin;
 mod range;
+mod share;
 mod tag;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) use self::hold::Holder;
 pub use self::owner::{LeaseRequester, REVOKED_TOKEN_PREFIX};
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, Registration, decode_first_version};
+pub use self::share::LeaseShare;
 pub(crate) use self::tag::create_tag_entries;
 use crate::Tables;
 

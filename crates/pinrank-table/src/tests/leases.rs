@@ -50,6 +50,23 @@ async fn retention_rule_applies_before_and_after_collection() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shared_lease_is_returned_only_with_its_last_share() -> Result<()> {
+    let cluster = Cluster::start(Retention::default()).await?;
+    let (node, pin) = (&cluster.node, cluster.node.pin(TABLE, Latest).await?);
+    let (first, second) =
+        tokio::try_join!(node.share_lease(&pin, TTL), node.share_lease(&pin, TTL))?;
+    let lease = first.id();
+    assert_eq!((first.cancel(), second.cancel()), (None, Some(lease)));
+
+    // The lease is still live, but its release is pending.
+    let kept_lease = node.share_lease(&pin, TTL).await?.id();
+    assert_ne!(kept_lease, lease);
+    assert_eq!(node.share_lease(&pin, TTL).await?.cancel(), None);
+    node.release_lease(kept_lease).await?;
+    node.check_lease(node.share_lease(&pin, TTL).await?.id()).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
 async fn pins_write_nothing_and_an_idle_node_releases_its_state() -> Result<()> {
     let cluster = Cluster::start(Retention::default()).await?;
     let node = cluster.start_node();

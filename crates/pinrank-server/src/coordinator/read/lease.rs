@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pinrank_core::{CursorId, LeaseId};
-use pinrank_table::Tables;
+use pinrank_table::{LeaseShare, Tables};
 use tokio::runtime::Handle;
 
 use super::Cursors;
@@ -27,10 +27,9 @@ impl SessionGuard {
         Self(Some((cursors.clone(), cursor, lease)))
     }
 
-    pub fn keep_session(mut self) {
-        if let Some((_, _, lease)) = self.0.take() {
-            lease.keep_lease();
-        }
+    /// Returns the lease, unless it is the caller's.
+    pub fn keep_session(mut self) -> Option<NewLease> {
+        self.0.take()?.2.keep_lease()
     }
 }
 
@@ -42,25 +41,44 @@ impl Drop for SessionGuard {
     }
 }
 
+/// A lease that the server has taken for a read.
+pub(crate) enum NewLease {
+    Exclusive(Tables, LeaseId),
+    Shared(Tables, LeaseShare),
+}
+
+impl NewLease {
+    /// Releases the lease in the background, unless other reads share it.
+    pub fn release_lease(self) {
+        let (tables, lease) = match self {
+            Self::Exclusive(tables, lease) => (tables, Some(lease)),
+            Self::Shared(tables, share) => (tables, share.cancel()),
+        };
+        if let (Some(lease), Ok(runtime)) = (lease, Handle::try_current()) {
+            // If this fails, the lease expires after its TTL.
+            runtime.spawn(async move { tables.release_lease(lease).await });
+        }
+    }
+}
+
 /// Releases a new lease if its read fails or is cancelled before any caller has received it.
-pub(crate) struct LeaseGuard(Option<(Tables, LeaseId)>);
+#[derive(Default)]
+pub(crate) struct LeaseGuard(Option<NewLease>);
 
 impl LeaseGuard {
-    /// Guards `new_lease`, if there is one.
-    pub fn new(tables: &Tables, new_lease: Option<LeaseId>) -> Self {
-        Self(new_lease.map(|lease| (tables.clone(), lease)))
+    pub(super) fn new(lease: NewLease) -> Self {
+        Self(Some(lease))
     }
 
-    pub fn keep_lease(mut self) {
-        self.0 = None;
+    pub fn keep_lease(mut self) -> Option<NewLease> {
+        self.0.take()
     }
 }
 
 impl Drop for LeaseGuard {
     fn drop(&mut self) {
-        if let (Some((tables, lease)), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
-            // If this fails, the lease expires after its TTL.
-            runtime.spawn(async move { tables.release_lease(lease).await });
+        if let Some(lease) = self.0.take() {
+            lease.release_lease();
         }
     }
 }

@@ -42,7 +42,7 @@ pub(crate) use self::cursor::count_batch_bytes;
 use self::cursor::{Cursor, FIRST_ID_BLOCK_ROW_COUNT};
 pub(super) use self::cursors::Cursors;
 pub(crate) use self::lease::LeasePolicy;
-use self::lease::{LeaseGuard, SessionGuard};
+use self::lease::{LeaseGuard, NewLease, SessionGuard};
 pub(super) use self::opening::Speculations;
 use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
@@ -196,7 +196,17 @@ impl Coordinator {
         let (tables, pin) = (self.context.tables.clone(), pin.clone());
         let grant = tokio::spawn(async move {
             let lease = tables.grant_lease_to(Some(requester), &pin, ttl).await?.lease;
-            Ok((lease, LeaseGuard::new(&tables, Some(lease))))
+            Ok((lease, LeaseGuard::new(NewLease::Exclusive(tables, lease))))
+        });
+        grant.await.map_err(Error::internal)?
+    }
+
+    /// Like [`Self::grant_read_lease`], for a lease that other reads share.
+    async fn share_read_lease(&self, pin: &Pin, ttl: Duration) -> Result<(LeaseId, LeaseGuard)> {
+        let (tables, pin) = (self.context.tables.clone(), pin.clone());
+        let grant = tokio::spawn(async move {
+            let share = tables.share_lease(&pin, ttl).await?;
+            Ok((share.id(), LeaseGuard::new(NewLease::Shared(tables, share))))
         });
         grant.await.map_err(Error::internal)?
     }
@@ -273,7 +283,7 @@ impl Coordinator {
                 None
             } else if policy.is_page && reads_latest {
                 // A shared lease on an older version would evade the token's maximum lease age.
-                Some(self.context.tables.share_lease(&pin, policy.ttl).await?)
+                Some(self.context.tables.share_lease(&pin, policy.ttl).await?.id())
             } else {
                 let blob_bytes = count_blob_bytes(&rows, &header.blob_columns);
                 // The ID of no lease ties the handles to their grant just as well.
@@ -288,11 +298,8 @@ impl Coordinator {
         }
 
         let (lease, guard) = match caller_lease {
-            Some(lease) => (lease, LeaseGuard::new(&self.context.tables, None)),
-            None if policy.is_shared => {
-                let tables = &self.context.tables;
-                (tables.share_lease(&pin, policy.ttl).await?, LeaseGuard::new(tables, None))
-            }
+            Some(lease) => (lease, LeaseGuard::default()),
+            None if policy.is_shared => self.share_read_lease(&pin, policy.ttl).await?,
             None => self.grant_read_lease(caller, &pin, policy.ttl).await?,
         };
         drop(pin);
