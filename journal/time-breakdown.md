@@ -78,7 +78,7 @@ The search tier has the same work with 16-byte blobs and paced jobs, so 20 worke
 
 ## The check with tiny blobs
 
-One run on 75 Zen 4 machines, for 49 core-hours, of the commit "Wake fewer tasks for a small search". docs/benchmarks.md has its command and figures. The search machines' mean steal was 11% again.
+One run on 75 Zen 4 machines, for 49 core-hours, of the commit "Wake fewer tasks for a small search". It added `--blob-bytes 16 --batch-row-rate 8333 --buffer-mib 4` and the node option `--search-slice-blob-bytes 72000`. Editors' p99 was 153 to 209 ms, and 86% of the capacity of 5,554 a second was answered under overload. The search machines' mean steal was 11% again.
 It is another set of machines, so the comparison is not controlled, and it has no blob traffic on the coordinators' links. Means are from 20 to 60 s.
 
 | | Full run | This run |
@@ -182,3 +182,31 @@ compaction keeps up with a load, and an upload survives a missed ping.
 **With real blobs, do batches reach 90% of raw TCP and their first row in 1 s, also while a worker fails, and what do editors lose to that traffic?**
 
 The layout is that of the fourth run, for the same reasons. We expect the editors' first window to miss unless the processors are Zen 5.
+
+## The fifth full run
+
+One run of 5c4693ef on 500 Zen 4 machines, laid out as the fourth, for 335 core-hours. It lasted 260 s with nine events, and then 30 s with one machine for each job. docs/benchmarks.md has its command and figures.
+**It does not count.** It met the batches' rows and all seven faults that it had, and missed the editors', the takedowns' and the recovery from overload. Hosts took 9 to 14% of most roles' CPU, and **23% of etcd's**.
+
+| Phase | Took | Limit, counted as above | Half; 90%; last | Computing; sending; disk; stolen; waiting, % | Waiting for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load of 3.3 TB, two copies, and the feed | 393 s (was 510) | 157 s | 225; 252; 393 s | Workers: 6; 41; 1; 16; 35 | Not separated; presumably the slower replica and the commit | **Slower machines:** the last three lost 29, 44 and 40% to their hosts, and were at most 5% idle. Each loader has a fixed share |
+| First batch of 60 jobs | 82 s; 4,093 batches an hour over the run | 53 s, at the 37.9 GB/s of raw TCP | 55; 66; 82 s | Consumers: 6; 44; 0; 14; 36. Workers: 4; 46; 0; 13; 37 | The consumer's tunnel; 2% for a first row or the job's other machine (was 7%) | **Slower machines:** the last three lost 53, 39 and 30% |
+| A batch's first row | | About 35 ms: one ranking and six round trips | p50 565; p95 919 ms | | Not separated | Not separated; with 60 streams on warm nodes, p95 was 293 ms |
+| An editor's search, from 10 to 80 s | | 12 ms | p50 40 to 57; p99 81 to 150 ms | Search nodes: 69; 7; 0; 10; 14. Coordinators: 19; 28; 0; 14; 39 | Its slowest part, 34 to 52 ms; beside it the pin, 15 to 38 ms | **Waiting for etcd** in the two windows with 150 ms: the mean pin took 32 and 38 ms, and a member lost up to 64%. The ranking was only 3 to 6 ms longer than in the windows that met the limit |
+| The same in the first 10 s | | | p50 110; p99 302 ms | Search nodes: up to 97% busy | A part took 36 ms on its node, against 15 later | **More work:** unfitted segments, and 120 streams that read ahead |
+| A takedown | | 15 ms | p50 69 to 118; p99 118 to 368 ms | | Of the 148 ms that the logged ones took on the table's coordinator, 76 were the commit in etcd, 43 the lookup, 16 the queue and 12 the evidence | **Waiting for etcd.** From 100 to 180 s the p50 rose to 199 ms, while a coordinator lost 60%; the table's logged the most slow reads |
+
+The batches are at their limit, the load within 2.5 times, and a search's median within 3.3 to 4.8 times (was 7 to 11). 99% of raw TCP includes repeated blobs that a consumer fetched only once, up to 6.5% of the rows.
+Raw TCP was also 9% slower than on the fourth run's machines, and the gain in batches comes from the benchmark's consumer as much as from the servers. The two runs had different machines, so no comparison is controlled.
+
+What stands in the way, largest first:
+
+1. **Cold nodes in the first seconds.** Unfitted segments cost 1.2 to 1.3 times as much, and the batches' start doubles the queries, on nodes that have no such headroom. Neither a smaller share for batches nor more threads helped.
+   Untried: ranking a stream's read-ahead only as fast as its consumer reads, and [a faster fit](scan-memory.md).
+2. **The catalog, now that the ranking is short.** Of the searches and other reads that were logged as slow from 20 to 80 s, 49% had a pin of over 60 ms. A linearizable read needs the leader and a quorum, so one stolen machine delays all of them.
+   A takedown makes three such calls in series. Untried: moving etcd's leadership, and a table's, away from a slow machine. etcd's machines were 44% idle, so more cores would probably not help.
+3. **Recovery from overload.** From 2 to 10 s after it, the p99 was 161 ms, in a window whose mean pin took 33 ms. Admission now lets a queue of 500 ms build at capacity, to answer all of it, and 25 searches were refused after the end.
+4. **132 cores.** Capacity was 7,176 searches a second on 256 cores. Half of that is only 1.4 times the load, so we did not try it.
+
+Real blobs did not slow the ranking: from 20 s on it took 30 to 41 ms without overload, no more than with tiny blobs.
