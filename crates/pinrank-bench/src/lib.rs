@@ -1,4 +1,5 @@
-//! Loads, drives and verifies a pinrank cluster. docs/load-testing.md describes the command line.
+//! Loads, drives and verifies a pinrank cluster. docs/development/load-testing.md describes the
+//! command line.
 //!
 //! Fault tests use the same parts as a library:
 //!

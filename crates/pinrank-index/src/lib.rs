@@ -1,7 +1,7 @@
 //! Exact top-K search over int8 scan codes.
 //!
 //! A scan discards a row only if a proved upper bound of its score is below the query's threshold,
-//! and ranks the remaining rows by `pinrank_core::compute_score`. docs/exact-search.md describes
+//! and ranks the remaining rows by `pinrank_core::compute_score`. docs/design/exact-search.md describes
 //! the method and proves the bound.
 
 mod codes;

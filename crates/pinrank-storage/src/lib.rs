@@ -2,7 +2,7 @@
 //!
 //! [`Storage`] is the entry point. A writer stores files through an [`Upload`] and commits them
 //! with its [`UploadTicket`]. The durable copy is in a store (S3 or a directory) or, without one,
-//! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
+//! on the fetch workers of the file's placement group. docs/design/replication.md gives the protocols.
 
 mod archive;
 mod cache_key;

@@ -1,4 +1,4 @@
-//! The catalog keys of tables. docs/catalog-format.md describes their values.
+//! The catalog keys of tables. docs/reference/catalog-format.md describes their values.
 
 use std::ops::RangeInclusive;
 use std::str::FromStr;

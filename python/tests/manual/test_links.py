@@ -1,4 +1,4 @@
-"""The relative links of the Markdown files."""
+"""The relative links of the Markdown files, and the pages that source files name."""
 
 import re
 
@@ -39,3 +39,15 @@ def test_index_links_every_page():
     index_path = REPOSITORY_ROOT / "docs/README.md"
     linked_paths = {target for target, _ in list_links(index_path)}
     assert set(MANUAL_PATHS) - linked_paths == {index_path}
+
+
+def test_pages_named_in_source_files_exist():
+    patterns = ["crates/**/*.rs", "python/**/*.py", "benchmarks/**/*.py", "deploy/*.*"]
+    missing_pages = [
+        f"{path}: {page}"
+        for pattern in patterns
+        for path in REPOSITORY_ROOT.glob(pattern)
+        for page in re.findall(r"\b(?:docs|journal)/[\w./-]+\.md", path.read_text())
+        if not (REPOSITORY_ROOT / page).exists()
+    ]
+    assert missing_pages == []

@@ -1,5 +1,5 @@
 //! Records what concurrent clients send and receive, and checks that history against the
-//! guarantees in docs/guarantees.md. The checker has its own model of a table.
+//! guarantees in docs/reference/guarantees.md. The checker has its own model of a table.
 
 mod added_columns;
 mod availability;

@@ -1,7 +1,7 @@
 //! Reduces all three metrics to one linear form in a segment's coordinates.
 //!
 //! A row becomes a residual `v` and a bias `h`, and its score is
-//! `offset + direction · v + bias_weight * h` (docs/exact-search.md, "Linear form").
+//! `offset + direction · v + bias_weight * h` (docs/design/exact-search.md, "Linear form").
 
 use pinrank_core::Metric;
 

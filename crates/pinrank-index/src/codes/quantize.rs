@@ -1,4 +1,4 @@
-//! Scalar quantization and the error norms of docs/exact-search.md, "Quantization".
+//! Scalar quantization and the error norms of docs/design/exact-search.md, "Quantization".
 
 use super::{LinearQuery, compute_dot, power_of_two};
 use crate::kernel::{FINE_QUERY_BITS, Kernel, QueryTerms, TileQuery};

@@ -1,5 +1,5 @@
 //! The data formats of the kernel that bounds rows from residuals with a 16-bit key
-//! (docs/exact-search.md, "The residual key").
+//! (docs/design/exact-search.md, "The residual key").
 
 use bytemuck::{Pod, Zeroable};
 

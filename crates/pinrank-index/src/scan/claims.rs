@@ -1,4 +1,5 @@
-//! The blocks of a pass: which are claimed, and which have results. See journal/scan-stalls.md.
+//! The blocks of a pass: which are claimed, and which have results.
+//! See docs/design/ranking.md, "Scheduling".
 //!
 //! A thread may be descheduled for any time, so others repeat its overdue block. A block has no effect
 //! before its commit, and only the first commit counts, so each row reaches a collector at most once.

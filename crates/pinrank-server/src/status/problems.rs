@@ -31,7 +31,8 @@ impl fmt::Display for State {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Problem {
     pub state: State,
-    /// A name that docs/operations.md lists with its remedy. It reveals nothing about the data.
+    /// A name that docs/operations/administration.md lists with its remedy. It reveals nothing
+    /// about the data.
     pub cause: String,
     pub message: String,
 }

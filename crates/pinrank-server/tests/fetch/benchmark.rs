@@ -1,4 +1,4 @@
-//! Times one stream, with the workers in the same process. docs/fetch.md has the command.
+//! Times one stream, with the workers in the same process. docs/design/fetch.md has the command.
 
 use std::time::Duration;
 

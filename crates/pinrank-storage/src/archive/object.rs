@@ -1,4 +1,4 @@
-//! The objects of the archive. docs/storage-format.md describes them.
+//! The objects of the archive. docs/reference/storage-format.md describes them.
 
 use std::fmt;
 

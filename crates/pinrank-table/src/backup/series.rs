@@ -1,4 +1,5 @@
-//! The objects of a series: the backups of one table at one URL. docs/storage-format.md lists them.
+//! The objects of a series: the backups of one table at one URL. docs/reference/storage-format.md
+//! lists them.
 
 use std::cmp::Reverse;
 

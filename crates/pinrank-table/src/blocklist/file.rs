@@ -1,5 +1,5 @@
 //! A bar file: sorted records in blocks, then an index of the blocks and a filter of the IDs.
-//! docs/storage-format.md describes it.
+//! docs/reference/storage-format.md describes it.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The encodings of payloads. docs/catalog-format.md describes them.
+//! The encodings of payloads. docs/reference/catalog-format.md describes them.
 //!
 //! The derived serialization of [`LogEntry`] and [`Snapshot`] is format version 1, which has neither
 //! patches nor bars. Version 2 appends those, and version 3 the value key, the erasure marks

@@ -1,4 +1,4 @@
-//! `pinrank host`: runs one machine's share of a cluster. docs/deployment.md is the manual.
+//! `pinrank host`: runs one machine's share of a cluster. docs/operations/deployment.md is the manual.
 
 mod credentials;
 mod etcd;

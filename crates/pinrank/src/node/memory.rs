@@ -12,7 +12,7 @@ pub fn configure_memory(config: &NodeConfig) {
     if roles.search {
         set_retention(match roles.coordinator || roles.fetch {
             true => Retention::Short { limit_bytes: budget_bytes },
-            // This is the allowance in docs/sizing.md.
+            // This is the allowance in docs/operations/sizing.md.
             false => Retention::UpToLimit { limit_bytes: budget_bytes + budget_bytes / 4 },
         });
     }

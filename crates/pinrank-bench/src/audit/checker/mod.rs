@@ -20,7 +20,7 @@ use crate::clock::Timestamp;
 
 const MAX_DISPLAYED_VIOLATIONS: usize = 20;
 
-/// A guarantee of docs/guarantees.md.
+/// A guarantee of docs/reference/guarantees.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Guarantee {
     /// P1: every row and score matches the snapshot that the result names.

@@ -1,5 +1,5 @@
-//! The scales on which the residuals of a segment and its queries agree (docs/exact-search.md, "The
-//! residual key").
+//! The scales on which the residuals of a segment and its queries agree
+//! (docs/design/exact-search.md, "The residual key").
 
 use super::basis::{Basis, normalize_components};
 use super::lanes::{round_value, select_max, select_min, sum_lanes, sum_squares, sum_terms};

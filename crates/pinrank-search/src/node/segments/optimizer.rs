@@ -18,7 +18,8 @@ use crate::{SearchConfig, metrics};
 /// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
 const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
 /// An optimization takes over twice the size of its vectors, outside the budget. The allowance in
-/// docs/sizing.md covers vectors of this size plus 9/32 of the budget, so all of them from 512 MiB on.
+/// docs/operations/sizing.md covers vectors of this size plus 9/32 of the budget, so all of them
+/// from 512 MiB on.
 const BASE_OPTIMIZED_VECTOR_BYTES: usize = 48 << 20;
 const REFIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// At most this many refits of full segments wait or run, and so precede a step of a compaction. They gain

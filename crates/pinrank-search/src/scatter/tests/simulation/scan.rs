@@ -24,7 +24,7 @@ pub struct ScanCosts {
 }
 
 impl ScanCosts {
-    /// The 4-core machines of docs/sizing.md.
+    /// The 4-core machines of docs/operations/sizing.md.
     pub const SMALL_MACHINE: Self = Self {
         thread_count: 3,
         seconds_per_row: 1.9e-9,
