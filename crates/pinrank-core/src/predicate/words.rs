@@ -23,7 +23,14 @@ impl WordSplitter {
         }
         // Symbols are replaced first, because `™` would decompose into letters.
         let characters = text.chars().filter(|&character| !is_ignored(character));
-        for character in characters.map(replace_separator).nfkd() {
+        // A fraction starts a word, because `5½` would decompose into `51⁄2`.
+        let characters = characters.map(replace_separator).flat_map(|character| {
+            matches!(character, '¼'..='¾' | '⅐'..='⅟' | '↉')
+                .then_some(' ')
+                .into_iter()
+                .chain([character])
+        });
+        for character in characters.nfkd() {
             self.append_folded(character);
         }
         self.folded.unicode_words().for_each(|word| visit(word.as_bytes()));
@@ -93,6 +100,7 @@ mod tests {
                 "strasse|strasse|lodz|tromso|oeuvre|izmir|ilik",
             ),
             ("ﬁlm Ｔｒａｍ Acme™ m² co\u{AD}operate", "film|tram|acme|m2|cooperate"),
+            ("2¼ 5½in 1⅞ 5 1/2", "2|1|4|5|1|2in|1|7|8|5|1|2"),
             ("ΟΔΌΣ οδός Ёлка", "οδοσ|οδοσ|елка"),
             ("東京タワー ｶﾞｽ", "東|京|タワー|カ\u{3099}ス"),
             ("कुल कल", "कुल|कल"),
