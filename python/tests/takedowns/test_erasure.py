@@ -85,7 +85,7 @@ def test_command_erases_every_copy_on_a_quiet_table(replicated_cluster, tmp_path
     assert (status["state"], status["row_count"], status["id_count"]) == ("finished", 1, 2)
     assert_erased(cluster, table, status, values)
     assert table.list_erasures() == [status]
-    with pytest.raises(pinrank.SnapshotExpiredError):
+    with pytest.raises(pinrank.SnapshotExpiredError, match="an erasure expires"):
         table.get([7], version=old_version).to_arrow()
 
     assert table.upsert(PHOTOS).barred_ids == [7]

@@ -180,8 +180,9 @@ impl Tables {
         }
         let Retention { versions, seconds } = state.retention;
         Err(Error::snapshot_expired(format!(
-            "version {version} of table '{name}' is no longer retained; the latest is {}, and \
-             the retention is {versions} versions and {seconds} seconds",
+            "version {version} of table '{name}' is no longer retained; the latest is {}. \
+             The retention is {versions} versions and {seconds} seconds, and an erasure expires \
+             versions regardless of it",
             head.version
         )))
     }
