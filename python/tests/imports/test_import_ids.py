@@ -143,3 +143,23 @@ def test_commands_take_and_print_ids(importer, id_type):
         [BINARY_PATH, "scan", name], env=importer.environment, text=True
     )
     assert texts[51] in output
+
+
+def test_id_arguments_take_json_strings_with_commas(importer):
+    name, ids = importer.table_name, ["Smith, J.", "a", "b", "a,b", 'say "a",b', 'c"']
+    rows = {"id": ids, "embedding": [[1.0, float(index)] for index in range(len(ids))]}
+    table = importer.client.create_table(name, rows, vector_column="embedding")
+
+    def read_ids(*arguments):
+        command = [BINARY_PATH, *arguments, "--json"]
+        output = subprocess.check_output(command, env=importer.environment)
+        return [json.loads(line)["id"] for line in output.splitlines()]
+
+    assert read_ids("get", name, ",".join(map(json.dumps, ids))) == ids
+    assert read_ids("get", name, 'c",a,"a,b"', "b") == ['c"', "a", "a,b", "b"]
+    assert read_ids("search", name, '--vector-ids="a,b",b', "-k1") == ["a,b", "b"]
+    for text in ['"a,b', '"a"b,a', "a,", "a, b"]:
+        importer.run_command("take-down", name, f"--ids={text}", expected_status=1)
+    importer.run_command("take-down", name, '--ids="a,b","Smith, J."')
+    (takedown,) = table.list_takedowns()["takedowns"]
+    assert takedown["ids"] == ["Smith, J.", "a,b"]

@@ -11,8 +11,8 @@ use pinrank_core::{IdType, RowIds, RowIdsBuilder};
 #[derive(Args)]
 #[group(id = "id_list", multiple = false)]
 pub(super) struct IdOptions {
-    /// Select rows by ID; an ID that has a comma needs --ids-file
-    #[arg(long, value_name = "ID,...", value_delimiter = ',', allow_hyphen_values = true)]
+    /// Select rows by ID; write an ID that has a comma as a JSON string
+    #[arg(long, value_name = "ID,...", allow_hyphen_values = true)]
     pub ids: Option<Vec<String>>,
     /// Select rows by the IDs in a file, one on each line
     #[arg(long, value_name = "FILE")]
@@ -44,12 +44,29 @@ impl IdOptions {
                 }
             }
             (None, Some(texts)) => {
-                texts.iter().try_for_each(|text| parse_id(text, id_type, &mut ids))?
+                for text in texts.iter().flat_map(|list| split_id_list(list)) {
+                    parse_id(text, id_type, &mut ids)?;
+                }
             }
             (None, None) => return Ok(None),
         }
         Ok(Some(ids.finish()))
     }
+}
+
+/// Splits `list` at each comma, except those in a JSON string that starts an item.
+fn split_id_list(mut list: &str) -> Vec<&str> {
+    let mut items = Vec::new();
+    loop {
+        let mut strings = serde_json::Deserializer::from_str(list).into_iter::<String>();
+        let is_quoted = list.starts_with('"') && matches!(strings.next(), Some(Ok(_)));
+        let start = if is_quoted { strings.byte_offset() } else { 0 };
+        let Some(offset) = list[start..].find(',') else { break };
+        items.push(&list[..start + offset]);
+        list = &list[start + offset + 1..];
+    }
+    items.push(list);
+    items
 }
 
 /// Text that starts with a double quote is a JSON string. Without quotes, whitespace around a string
@@ -63,7 +80,7 @@ fn parse_id(text: &str, id_type: IdType, ids: &mut RowIdsBuilder) -> Result<()> 
     ensure!(
         id_type != IdType::String || text == text.trim(),
         "ID '{text:.64}' starts or ends with whitespace; remove that, or write the ID as a JSON \
-         string in --ids-file"
+         string"
     );
     Ok(id_type.parse_id(text.trim(), ids)?)
 }

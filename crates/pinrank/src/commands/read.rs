@@ -23,13 +23,7 @@ pub struct SearchCommand {
     #[arg(long, group = "query", allow_hyphen_values = true, value_parser = parse_vector)]
     vector: Option<Vec<Box<[f32]>>>,
     /// Query with the vectors of these rows
-    #[arg(
-        long,
-        group = "query",
-        value_name = "ID,...",
-        value_delimiter = ',',
-        allow_hyphen_values = true
-    )]
+    #[arg(long, group = "query", value_name = "ID,...", allow_hyphen_values = true)]
     vector_ids: Option<Vec<String>>,
     /// Query with the rows of a .npy matrix, or of a file with one JSON array on each line
     #[arg(long, group = "query", value_name = "FILE")]
@@ -58,12 +52,7 @@ pub struct GetCommand {
     #[command(flatten)]
     read: ReadOptions,
     /// The rows to print; those that do not exist are omitted
-    #[arg(
-        value_name = "ID",
-        value_delimiter = ',',
-        allow_negative_numbers = true,
-        required_unless_present = "ids_file"
-    )]
+    #[arg(value_name = "ID", allow_negative_numbers = true, required_unless_present = "ids_file")]
     ids: Vec<String>,
     /// A file with one ID on each line
     #[arg(long, value_name = "FILE", conflicts_with = "ids")]
