@@ -107,6 +107,19 @@ def test_duckdb_and_polars_push_columns_and_filters_down(table, monkeypatch):
         connection.sql("SELECT count(*) FROM photos").fetchall()
 
 
+def test_polars_filters_zoned_timestamps_and_nan_without_pushdown(client, table_name):
+    times = pa.array([hour * 3_600_000 for hour in range(4)], pa.timestamp("ms", "Europe/Prague"))
+    rows = generate_photos(4).append_column("time", times)
+    rows = rows.append_column("fee", pa.array([0.0, float("nan"), 9.0, None]))
+    with create_table(client, table_name, rows).pin() as snapshot:
+        frame = pl.scan_pyarrow_dataset(snapshot.to_dataset(), allow_pyarrow_filter=False)
+        for condition, expected_ids in [
+            (pl.col("time") < times[2].as_py(), [0, 1]),
+            (pl.col("fee") > 5, [1, 2]),
+        ]:
+            assert sorted(frame.filter(condition).select("id").collect()["id"]) == expected_ids
+
+
 def test_dataset_reads_repeatedly_and_never_appears_empty(table):
     with table.pin() as snapshot:
         dataset = pickle.loads(pickle.dumps(snapshot.to_dataset()))
