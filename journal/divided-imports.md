@@ -29,6 +29,13 @@ written those rows again, and revived deleted ones. So records stay until one pa
 
 The parts share one run of the whole import, whose ID holds their number. Another number is refused: its parts could not stop the old ones before they read the records.
 
+The first division assigned files in the order of their paths, while the import's ID ignores paths. Two machines with swapped file names then selected the same file: one wrote it, the other skipped it,
+both exited with 0, and no part wrote the second file. Files are now assigned in the order of the hashes that form the ID, so equal IDs imply equal divisions. Refusing a part with another order would
+have needed a hash of the order in the catalog, and would have refused valid input.
+
+The price is that one corrected file changes every share, so a repeat of only the failed part would omit rows. A part therefore refuses to resume the import of another set of files, unless
+`--allow-changed-files` says that every part is repeated.
+
 ## Full segments
 
 A job now reads up to a million rows of consecutive row groups, in chunks of 262,144 rows. A small input keeps shorter sequences, so that it still has 8 jobs. With stored blobs a full segment would be a

@@ -65,6 +65,13 @@ def refuse_import(importer, *arguments, expected_status=1):
     )
 
 
+def list_first_part_ids(importer, *arguments):
+    """Return the sorted IDs of part 0/2, which depend on the hashes of the files."""
+    table_name = f"{importer.table_name}_probe"
+    importer.run_command("import", table_name, *arguments, "--part=0/2")
+    return sorted(importer.client.open_table(table_name).scan().to_arrow()["id"].to_pylist())
+
+
 def test_bucket_gives_the_rows_of_a_directory(s3, importer, upload_input):
     importer.write_parquet("year=2020/a b%.parquet", create_rows(range(5)), row_group_size=2)
     feather.write_feather(create_rows([5]), importer.create_path("year=2021/b.arrow"))
@@ -170,17 +177,55 @@ def test_concurrent_parts_write_each_row_once(importer):
         )
 
 
+@pytest.mark.parametrize("row_counts", [[10, 10], [7, 0, 30, 7, 12, 1]])
+def test_parts_write_each_row_once_if_file_names_sort_differently(importer, row_counts):
+    row_count = sum(row_counts)
+    for index, count in enumerate(row_counts):
+        start = sum(row_counts[:index])
+        rows = create_rows(range(start, start + count))
+        importer.write_parquet(f"ascending/{index}.parquet", rows, row_group_size=4)
+        reverse_index = len(row_counts) - 1 - index
+        importer.write_parquet(f"descending/{reverse_index}.parquet", rows, row_group_size=4)
+    first = run_import(importer, "ascending", "--part=0/2")
+    second = run_import(importer, "descending", "--part=1/2")
+    assert first["row_count"] + second["row_count"] == row_count
+    assert (second["skipped_row_count"], second["remaining_row_count"]) == (0, 0)
+    ids = importer.client.open_table(importer.table_name).scan().to_arrow()["id"].to_pylist()
+    assert sorted(ids) == list(range(row_count))
+
+
+def test_part_with_another_set_of_files_is_refused(importer):
+    write_files(importer)
+    # Either part may finish the import, after which the other needs a request ID to succeed.
+    arguments = [".", "--request-id=load"]
+    run_import(importer, *arguments, "--part=0/2")
+    table = importer.client.open_table(importer.table_name)
+    importer.write_parquet("added.parquet", create_rows([ROW_COUNT], path=["added"]))
+    assert "another set of files" in refuse_import(importer, *arguments, "--part=1/2")
+    assert table.count_rows() == ROW_COUNT // 2
+    assert "--part" in refuse_import(importer, ".", "--allow-changed-files", expected_status=2)
+    summaries = [
+        run_import(importer, *arguments, f"--part={index}/2", "--allow-changed-files")
+        for index in range(2)
+    ]
+    assert sum(summary["row_count"] for summary in summaries) == ROW_COUNT // 2 + 1
+    assert table.count_rows() == ROW_COUNT + 1
+
+
 @pytest.mark.parametrize("first_options", [[], ["--part=1/2"]])
 @pytest.mark.parametrize("last_options", [[], ["--part=1/2"]])
 def test_resumed_parts_revive_no_deleted_row(importer, first_options, last_options):
     write_files(importer)
     arguments = [".", *BLOB_OPTIONS, "--jobs=1"]
-    (importer.directory / "../images/15").unlink()
-    assert "cannot read '15'" in refuse_import(importer, *arguments, *first_options)
-    importer.write_text("../images/15", "image")
+    first_part_ids = list_first_part_ids(importer, *arguments)
+    second_part_start = min(set(range(ROW_COUNT)) - set(first_part_ids))
+    missing_id = second_part_start + 5
+    (importer.directory / f"../images/{missing_id}").unlink()
+    assert f"cannot read '{missing_id}'" in refuse_import(importer, *arguments, *first_options)
+    importer.write_text(f"../images/{missing_id}", "image")
     table = importer.client.open_table(importer.table_name)
     assert run_import(importer, *arguments, "--part=0/2")["remaining_row_count"] == 25
-    table.delete([0, 10, 20])
+    table.delete([first_part_ids[0], second_part_start, first_part_ids[FILE_ROW_COUNT]])
     assert run_import(importer, *arguments, "--part=0/2")["row_count"] == 0
     assert "has 2 parts" in refuse_import(importer, *arguments, "--part=0/3")
     assert run_import(importer, *arguments, *last_options)["row_count"] == 25
@@ -203,14 +248,15 @@ def test_killed_part_resumes_with_its_remaining_rows(importer):
         importer.write_parquet(f"{start}.parquet", create_rows(range(start, start + 5000)))
     assert run_import(importer, ".", "--part=0/2")["remaining_row_count"] == 5000
     table = importer.client.open_table(importer.table_name)
+    deleted_id = 5000 if table.count_rows(where="id = 0") else 0
     # Each row is a commit, so the part cannot finish before it is killed.
     command = [BINARY_PATH, "import", table.name, ".", "--part=1/2", "--chunk-size=1", "--jobs=1"]
     with subprocess.Popen(command, env=importer.environment, cwd=importer.directory) as process:
         wait_until(lambda: table.count_rows() > 5002)
         process.kill()
-    table.delete([5000])
+    table.delete([deleted_id])
     summary = run_import(importer, ".", "--part=1/2")
     assert 0 < summary["row_count"] <= 4997
     assert summary["remaining_row_count"] == 0
     ids = sorted(table.scan().to_arrow()["id"].to_pylist())
-    assert ids == [row_id for row_id in range(10_000) if row_id != 5000]
+    assert ids == [row_id for row_id in range(10_000) if row_id != deleted_id]

@@ -18,6 +18,9 @@ pub(super) struct ImportIdentity {
     pub import_id: ImportHash,
     /// The files that have rows, apart from joined matrices, by canonical path.
     pub sources: HashMap<PathBuf, ImportSource>,
+    /// For each path of `sources`, the hash of all that determines its rows. `import_id` is the hash
+    /// of these.
+    pub row_hashes: HashMap<PathBuf, ImportHash>,
     pub row_count: u64,
 }
 
@@ -69,12 +72,13 @@ impl ImportIdentity {
                 options_hash: hash_value(json!([value_arguments, partition])),
             };
             // A finished import with other partition values had other rows.
-            ((file.path.clone(), source), hash_value(json!([source.content_hash, partition])))
+            let row_hash = hash_value(json!([source.content_hash, partition]));
+            ((file.path.clone(), source), (file.path.clone(), row_hash))
         };
-        let (sources, row_hashes): (HashMap<_, _>, Vec<_>) =
+        let (sources, row_hashes): (HashMap<_, _>, HashMap<_, _>) =
             files.iter().map(create_source).unzip();
-        let import_id = hash_value(json!(row_hashes.iter().sorted().collect_vec()));
-        Ok(Self { import_id, sources, row_count: profile.count_rows() })
+        let import_id = hash_value(json!(row_hashes.values().sorted().collect_vec()));
+        Ok(Self { import_id, sources, row_hashes, row_count: profile.count_rows() })
     }
 }
 

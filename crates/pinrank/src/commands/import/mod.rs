@@ -73,6 +73,9 @@ pub struct ImportCommand {
     /// with the same files, on any machines
     #[arg(long, value_name = "INDEX/COUNT", conflicts_with = "restart")]
     part: Option<ImportPart>,
+    /// Let a part resume an import after files were added, corrected or removed. Repeat every part
+    #[arg(long, requires = "part")]
+    allow_changed_files: bool,
     /// Accept some of the files of an export without the others
     #[arg(long)]
     allow_partial: bool,
@@ -136,7 +139,7 @@ impl ImportCommand {
             ImportIdentity::compute(&profile, &converter, &value_options, request_id.as_deref())
         })?;
         let part = self.part.unwrap_or(ImportPart::WHOLE);
-        let sequences = part.select_sequences(&profile.splits);
+        let sequences = part.select_sequences(&profile.splits, &identity);
         let splits = sequences.concat();
         let part_row_count = sum_row_counts(&splits);
         // The other parts may have finished the import already.
@@ -153,6 +156,9 @@ impl ImportCommand {
         if kind == ImportKind::Finished {
             let summary = self.create_summary(chunks.description.version, 0, part_row_count);
             return print_result(&summary, options.is_json);
+        }
+        if earlier_import.state.run_id.is_none() && !self.allow_changed_files {
+            part.check_file_set(&identity, &chunks)?;
         }
         let fields = converter.schema.arrow_schema().fields();
         let replacement_error = self.describe_unsafe_replacement(&profile, fields);

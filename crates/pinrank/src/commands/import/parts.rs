@@ -2,16 +2,19 @@
 //!
 //! Every machine computes the same division from the whole input, so none waits for another.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
+use itertools::Itertools;
 use pinrank_core::api::{ImportHash, ImportRunId};
 use serde_json::json;
 
 use super::chunks::MAX_CHUNK_ROWS;
-use super::identity::hash_value;
+use super::identity::{ImportIdentity, hash_value};
 use super::profile::{CountedSplit, group_by_file, sum_row_counts};
+use super::progress::TableChunks;
 
 const MAX_PART_COUNT: u16 = 1024;
 /// A small input keeps this many jobs of each part busy, at the price of smaller chunks.
@@ -51,11 +54,22 @@ impl ImportPart {
 
     /// Returns the splits of this part, in sequences of consecutive splits of one file. A job reads
     /// a sequence in order, so a chunk can span its splits.
-    pub fn select_sequences(self, splits: &[CountedSplit]) -> Vec<Vec<CountedSplit>> {
+    ///
+    /// Files are assigned in the order of the hashes that form the import's ID, so all parts of one
+    /// import compute the same division, whatever their paths. The result has the order of `splits`.
+    pub fn select_sequences(
+        self,
+        splits: &[CountedSplit],
+        identity: &ImportIdentity,
+    ) -> Vec<Vec<CountedSplit>> {
         let mean_row_count = sum_row_counts(splits) / u64::from(self.count);
         let max_row_count = (mean_row_count / MIN_SEQUENCES_PER_PART).min(MAX_SEQUENCE_ROWS);
         let (mut row_counts, mut sequences) = (vec![0; self.count.into()], Vec::new());
-        for mut splits in group_by_file(splits) {
+        // A file without rows has no hash, and changes no part's row count.
+        let files = group_by_file(splits).enumerate().sorted_by_cached_key(|(_, splits)| {
+            identity.row_hashes.get(&splits[0].split.file.path)
+        });
+        for (file_index, mut splits) in files {
             while let Some(first) = splits.first() {
                 let is_within =
                     |split: &CountedSplit| split.rows.end - first.rows.start <= max_row_count;
@@ -64,10 +78,31 @@ impl ImportPart {
                 let index =
                     (0..row_counts.len()).min_by_key(|&index| row_counts[index]).unwrap_or(0);
                 row_counts[index] += sum_row_counts(sequence);
-                sequences.extend((index == usize::from(self.index)).then(|| sequence.to_vec()));
+                sequences
+                    .extend((index == usize::from(self.index)).then_some((file_index, sequence)));
             }
         }
-        sequences
+        sequences.sort_by_key(|&(file_index, _)| file_index);
+        sequences.into_iter().map(|(_, sequence)| sequence.to_vec()).collect()
+    }
+
+    /// Fails if an unfinished import of another set of files has committed rows of these files. Its
+    /// division differs, so its parts and this one together would omit rows.
+    pub fn check_file_set(self, identity: &ImportIdentity, chunks: &TableChunks) -> Result<()> {
+        let mut own_ids = list_part_ids(identity.import_id, self.count);
+        own_ids.push(identity.import_id);
+        let content_hashes: HashSet<_> =
+            identity.sources.values().map(|source| source.content_hash).collect();
+        let has_other_import = chunks.iter_live_lists().any(|list| {
+            content_hashes.contains(&list.source.content_hash) && !own_ids.contains(&list.import_id)
+        });
+        ensure!(
+            self == Self::WHOLE || !has_other_import,
+            "--part is {self}, but an unfinished import of another set of files has committed rows \
+             of these; give all parts the same files, or if the change is intended, repeat every \
+             part, also the finished ones, with --allow-changed-files"
+        );
+        Ok(())
     }
 }
 
