@@ -443,6 +443,19 @@ def test_unusable_locations_and_tokens_are_refused(cluster, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+def test_symbolic_link_is_refused_only_if_it_leads_into_the_store(cluster, tmp_path):
+    create_table(cluster.client, "linked", ROWS[:10])
+    store_directory = cluster.data_directory / "store"
+    (tmp_path / "inside").symlink_to(store_directory)
+    for suffix in ["inside", "inside/absent/backups"]:
+        run_backup(cluster, "create", "linked", tmp_path / suffix, error="to a path inside")
+    assert not (store_directory / "absent").exists()
+    (tmp_path / "backups").mkdir()
+    (tmp_path / "outside").symlink_to(tmp_path / "backups")
+    run_backup(cluster, "create", "linked", tmp_path / "outside")
+    assert list((tmp_path / "backups").iterdir())
+
+
 def test_restored_table_keeps_its_added_and_dropped_columns(cluster, tmp_path):
     table = create_table(cluster.client, "evolved", ROWS)
     table.set_retention(versions=100)

@@ -53,8 +53,12 @@ impl Storage {
         let location = parse_url(url, &self.context.config)?;
         let (store, versions, directory_path) = match &location {
             StoreLocation::Directory(path) => {
-                let root = path.clone();
-                let objects = run_blocking(move || open_directory(&root, may_create)).await?;
+                let (root, config) = (path.clone(), self.context.config.clone());
+                let objects = run_blocking(move || {
+                    check_resolved_path(&root, &config)?;
+                    open_directory(&root, may_create)
+                })
+                .await?;
                 (Store::new(objects), None, Some(path.clone()))
             }
             _ => {
@@ -101,6 +105,28 @@ fn parse_url(url: &str, config: &StorageConfig) -> Result<StoreLocation> {
             "url '{url:.255}' is inside {own}, with which a backup would be lost"
         ))),
         None => Ok(location),
+    }
+}
+
+/// Blocks. Fails if `path` is inside the store or the data directory once symbolic links are resolved.
+fn check_resolved_path(path: &std::path::Path, config: &StorageConfig) -> Result<()> {
+    // The directory may not exist yet, and would be created in its nearest existing ancestor.
+    let resolved_path =
+        path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
+    let store_directory = match &config.store {
+        StoreLocation::Directory(directory) => Some(directory),
+        _ => None,
+    };
+    let own_directory = (store_directory.into_iter().chain([&config.data_directory]))
+        .filter_map(|directory| directory.canonicalize().ok())
+        .find(|directory| resolved_path.starts_with(directory));
+    match own_directory {
+        Some(directory) => Err(Error::invalid_argument(format!(
+            "url '{}' resolves to a path inside {}, with which a backup would be lost",
+            path.display(),
+            directory.display()
+        ))),
+        None => Ok(()),
     }
 }
 
