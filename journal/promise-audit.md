@@ -429,3 +429,26 @@ No server's directory held a value of the four finished erasures. The fifth name
 
 Not run: later commits, the `amx` kernel, tables large enough for the cluster prefilter, an emptied search node, slow or corrupted
 disks, and object stores.
+
+## Eighth audit
+
+Before 0.3.0, a model that wrote none of the code ran nine hosts in three zones, with three etcd members, on one shared machine. Each host had its own network namespace.
+Both workloads of the recorder ran beside a throwaway NumPy model, with string, UUID and integer IDs on tables of 1,500 to 150,000 IDs. That model covered added, filled, default and
+dropped vector columns, groups, `match`, thresholds, grouped counts, ordered scans, partitions, the history, the change feed, and restores of versions and backups. It detected all 16 kinds of planted error.
+
+| Check | Builds | Result |
+| --- | --- | --- |
+| 48 faults: kills, pauses, partitions, emptied workers and a zone, clean stops of etcd, a kill of all hosts, and an upgrade from 0.2.0 | 0312ec9d, 5c4693ef | No violation in 19,971 requests of the model and 65,380 of the recorder |
+| Single scan threads stopped with `ptrace`, 4,296 times | 5c4693ef | 11,571 searches of 700,000 rows equalled brute force. 1,885 blocks were repeated |
+| Three workers destroyed, and `discard-lost` on 18 tables | 5c4693ef | Exactly the listed number of rows was missing, and all others were unchanged. One table was refused, because an earlier version had its rows |
+| All hosts killed during takedowns, and the catalog recovered from the store | 5c4693ef | The last 2 of 559 takedowns were lost, both acknowledged during the kill |
+| A table dropped and created again beside takedowns | 0312ec9d, 5c4693ef | [A dropped table could lose its takedowns](bugs/collection-loses-dropped-takedowns.md) |
+
+| Left open | Evidence |
+| --- | --- |
+| With `--store none`, nodes with both the search and the fetch role wait for each other after a restart of all | A node loads each table's head before it serves its files, and gives up on each after about 12 s. The first search took 3 s, but 19 s with 8 tables whose checkpoints are files, and 31 s with 16 |
+| A change feed with small pages is slow beside writes | 23 pages of 50 IDs took 16 s on four saturated cores, and one page of 3,595 took 0.1 s. The cause was not traced |
+
+**Wrong guess.** The lost takedowns seemed to survive their fix. That build had failed to link, and the run had used an earlier binary.
+
+Not run: power loss, slow or corrupted disks, S3, TLS, references, imports, and tokens below admin outside the recorder.
