@@ -26,7 +26,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moka::sync::Cache;
-use pinrank_catalog::{Compare, Revision, Transaction, encode_value};
+use pinrank_catalog::{
+    Compare, CompareOperator, CompareTarget, Revision, Transaction, encode_value,
+};
 use pinrank_core::{Result, TableId};
 use tokio::sync::Mutex;
 
@@ -104,6 +106,8 @@ impl TableKeys {
 
     /// Every step compares this, so the files of a dropped table's history do not change.
     fn compare_not_dropped(self) -> Compare {
-        Compare::value(self.registry_key(), encode_value(&false))
+        // A `false` from a build without checksums equals no operand. An absent key fails this too.
+        let dropped_value = CompareTarget::Value(encode_value(&true));
+        Compare::new(self.registry_key(), CompareOperator::NotEqual, dropped_value)
     }
 }

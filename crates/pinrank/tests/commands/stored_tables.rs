@@ -116,6 +116,16 @@ fn check_history(shell: &Shell, format_version: u32) {
     check_rows(shell, "--tag original", &[7, 6, 5, 4, 3, 2, 1, 0], false);
 }
 
+/// Garbage collection and erasures wait for the history, which starts with the finalization.
+fn check_finalization(shell: &Shell) {
+    shell.run_command("upgrade finalize");
+    shell.run_command("take-down photos --ids 8");
+    let writes = shell.read_rows("history photos --ids 8");
+    assert_eq!(writes.last().unwrap()["operation"], "take_down");
+    shell.run_command("gc photos");
+    check_rows(shell, "", &[7, 4, 3, 1, 0], true);
+}
+
 /// Writes the table `works`, which has the formats of level 2. Fixtures have it from format 6 on.
 fn write_works(shell: &Shell) {
     let create_work = |id| json!({"id": id, "embedding": [1.0, 0.5], "credit": "agency"});
@@ -183,6 +193,7 @@ async fn every_fixture_opens_with_all_its_rows() {
             let (shell, version) =
                 (shell.start_cluster(1, options).await, version.parse().unwrap());
             check_history(&shell, version);
+            check_finalization(&shell);
             if version >= 6 {
                 check_works(&shell);
             }
