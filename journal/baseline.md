@@ -107,3 +107,26 @@ The same command, on a fresh EPYC guest, after one warm-up run each. Four altern
 A profile of 9a1e125 on another machine has one background thread busy from the load to the end of the batch, three quarters of it in the
 index's vector kernels. That is probably the building of [clusters](scan-clusters.md). One core of eight for 5 s would explain both the time and the
 core-seconds. We did not confirm it by a run after the optimization has ended.
+
+## Builds before 0.3.0
+
+[The benchmarks page](../docs/benchmarks.md#the-main-job-on-one-machine) has the method and the main figures of `32b0ed6` against 0.2.0, and of `47b0c9d` against the
+baseline. The baseline's `Cargo.lock` lacks one dependency on `tempfile`, so it does not build with `--locked`; Cargo adds that line and changes no version. The other figures of those runs:
+
+| | Cores | 0.2.0 | `32b0ed6` | Baseline | `47b0c9d` |
+| --- | --- | --- | --- | --- | --- |
+| Client core-seconds, checks included | 32 | 29.7, 28.6, 28.7 | 29.0, 29.9, 30.3 | 25.6, 25.6, 25.2 | 28.9, 28.8, 29.1 |
+| | 8 | 19.4, 18.0, 17.0 | 19.0, 17.3, 17.5 | 17.1, 16.5, 16.3 | 16.8, 16.4, 16.6 |
+| Longest gap, ms | 32 | 43, 50, 48 | 46, 46, 41 | 44, 44, 49 | 53, 46, 42 |
+| | 8 | 85, 35, 40 | 43, 48, 49 | 164, 266, 177 | 51, 34, 37 |
+| Ingest commit p50, ms | 32 | 139, 166, 160 | 132, 135, 130 | 143, 173, 163 | 133, 126, 136 |
+| | 8 | 317, 245, 235 | 224, 209, 213 | 176, 163, 176 | 207, 203, 228 |
+| Load of 13.2 GB, s | 32 | 3.36, 3.25, 3.45 | 3.20, 3.18, 3.06 | 3.87, 3.89, 3.99 | 2.96, 2.85, 2.89 |
+| | 8 | 4.80, 4.98, 4.25 | 4.30, 4.09, 4.09 | 4.87, 4.54, 4.79 | 3.72, 3.57, 3.79 |
+| Batch of the warm-up run, s | 32 | 6.78 | 2.68 | 5.04 | 2.39 |
+| | 8 | 6.01 | 5.51 | 4.44 | 4.50 |
+
+Three figures are worse than the baseline's in every run: the client's CPU time on 32 cores (+13%), and on 8 cores the servers' CPU time (+15%) and the ingest
+commit (+17%). We did not trace them, nor the 6% longer median batch against 0.2.0 on 32 cores. Three runs cannot separate that one from noise.
+
+CPU steal was at most 1.7% in the timed runs; the baseline does not report it. Each machine's first run was the older build's warm-up on 32 cores, and that of 0.2.0 had 33% steal.
