@@ -439,6 +439,7 @@ dropped vector columns, groups, `match`, thresholds, grouped counts, ordered sca
 | Check | Builds | Result |
 | --- | --- | --- |
 | 48 faults: kills, pauses, partitions, emptied workers and a zone, clean stops of etcd, a kill of all hosts, and an upgrade from 0.2.0 | 0312ec9d, 5c4693ef | No violation in 19,971 requests of the model and 65,380 of the recorder |
+| The same after the last fix, under 10 faults and an upgrade | b6e43307 | No violation in 4,739 requests of the model, 22,572 of the recorder, and 1,155 takedowns that raced a drop |
 | Single scan threads stopped with `ptrace`, 4,296 times | 5c4693ef | 11,571 searches of 700,000 rows equalled brute force. 1,885 blocks were repeated |
 | Three workers destroyed, and `discard-lost` on 18 tables | 5c4693ef | Exactly the listed number of rows was missing, and all others were unchanged. One table was refused, because an earlier version had its rows |
 | All hosts killed during takedowns, and the catalog recovered from the store | 5c4693ef | The last 2 of 559 takedowns were lost, both acknowledged during the kill |
