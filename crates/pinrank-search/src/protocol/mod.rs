@@ -18,7 +18,9 @@ use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use bytes::Bytes;
-use pinrank_core::{Error, FileId, FileRef, Result, RowIds, SnapshotId, TableId, TableSchema};
+use pinrank_core::{
+    Error, FileId, FileRef, Result, RowIds, SnapshotId, TableId, TableSchema, TokenId,
+};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
 use pinrank_table::RowCondition;
@@ -82,6 +84,10 @@ pub enum SegmentSelection {
 #[derive(Serialize, Deserialize)]
 pub struct Part<O> {
     pub request_id: Option<RequestId>,
+    /// The token of a read, by which the node divides its queues and memory. Writes have none, nor do
+    /// the parts of coordinators before release 0.3.1. Earlier nodes skip the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub snapshot: SnapshotId,
     pub selection: SegmentSelection,
     /// Whether the node waits for missing segments instead of answering [`Refusal::Loading`].

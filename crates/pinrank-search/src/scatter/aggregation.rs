@@ -107,6 +107,7 @@ impl SearchCluster {
                 snapshot,
                 shards: &shards,
                 traffic_class: TrafficClass::BulkScan,
+                token_id: self.token_id,
                 is_duplicated: false,
             };
             let replies = self.state.aggregations.cover_shards(request, create_part).await?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_core::{Error, ErrorCode, Result, TokenId};
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::trace::{get_request_id, record_note};
 use pinrank_table::Snapshot;
@@ -43,6 +43,7 @@ pub(super) struct ScatterRequest<'a> {
     pub snapshot: &'a Snapshot,
     pub shards: &'a [Shard],
     pub traffic_class: TrafficClass,
+    pub token_id: Option<TokenId>,
     /// Whether each shard goes to its two fastest replicas at once. See journal/takedown-waits.md.
     pub is_duplicated: bool,
 }
@@ -144,7 +145,9 @@ impl<O: Operation> Scatterer<O> {
                     selection = progress.request.exclude_rows(selection, &attempt.shard_indexes);
                 }
                 let (request_id, waits_for_loads) = (get_request_id(), attempt.waits_for_loads);
-                let part = Part { request_id, snapshot, selection, waits_for_loads, operation };
+                let token_id = progress.request.token_id;
+                let part =
+                    Part { request_id, token_id, snapshot, selection, waits_for_loads, operation };
                 parts.push(OutgoingPart { node: attempt.node.clone(), part, sender });
             }
             if !parts.is_empty() {

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use pinrank_catalog::{Catalog, Membership};
-use pinrank_core::{NodeId, TableId};
+use pinrank_core::{NodeId, TableId, TokenId};
 use pinrank_rpc::RpcClient;
 
 use self::admission::Admission;
@@ -69,6 +69,8 @@ pub struct SearchCluster {
     state: Arc<ClusterState>,
     /// Whether small lookups go to two replicas at once.
     duplicates_lookups: bool,
+    /// The token for which search nodes queue the parts.
+    token_id: Option<TokenId>,
 }
 
 struct ClusterState {
@@ -127,13 +129,18 @@ impl SearchCluster {
             catalog,
             routes,
         };
-        Self { state: Arc::new(state), duplicates_lookups: false }
+        Self { state: Arc::new(state), duplicates_lookups: false, token_id: None }
     }
 
     /// Returns a clone for the lookups of writes. Those are few, and any of them may be a takedown, so
     /// the cheap ones do not wait for a slow replica.
     pub fn for_writes(&self) -> Self {
         Self { duplicates_lookups: true, ..self.clone() }
+    }
+
+    /// Returns a clone for the reads of `token_id`, which then get their own share of each search node.
+    pub fn for_token(&self, token_id: TokenId) -> Self {
+        Self { token_id: Some(token_id), ..self.clone() }
     }
 
     /// Keeps the routes current and the search nodes connected, so that a first search waits for

@@ -392,6 +392,7 @@ impl SearchCluster {
             snapshot: &request.snapshot,
             shards,
             traffic_class,
+            token_id: self.token_id,
             is_duplicated: false,
         };
         let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;

@@ -111,7 +111,8 @@ impl RowSource for SearchCluster {
         };
         let traffic_class = if is_small { TrafficClass::IdLookup } else { TrafficClass::BulkScan };
         let is_duplicated = self.duplicates_lookups && is_small;
-        let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
+        let token_id = self.token_id;
+        let request = ScatterRequest { snapshot, shards, traffic_class, token_id, is_duplicated };
         let replies = self.state.id_lookups.cover_shards(request, create_part).await?;
         let ids = ids.clone();
         let sort_rows = move || {
@@ -271,7 +272,8 @@ impl SearchCluster {
         let is_duplicated = self.duplicates_lookups
             && traffic_class == TrafficClass::WritePredicate
             && matches!(selector, RowCondition::Predicate(text) if is_cheap(text, &snapshot.schema));
-        let request = ScatterRequest { snapshot, shards, traffic_class, is_duplicated };
+        let token_id = self.token_id;
+        let request = ScatterRequest { snapshot, shards, traffic_class, token_id, is_duplicated };
         let mut matches = vec![RoaringBitmap::new(); segments.len()];
         for reply in scatterer.cover_shards(request, create_part).await? {
             for (index, positions) in
@@ -318,7 +320,9 @@ impl SearchCluster {
         );
         let is_duplicated =
             self.duplicates_lookups && !is_bulk && row_count * row_bytes <= MAX_DUPLICATED_BYTES;
-        let request = ScatterRequest { snapshot, shards: &shards, traffic_class, is_duplicated };
+        let token_id = self.token_id;
+        let request =
+            ScatterRequest { snapshot, shards: &shards, traffic_class, token_id, is_duplicated };
         let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_bulk_computation(is_bulk, move || {

@@ -26,7 +26,14 @@ const SNAPSHOT: SnapshotId =
 
 fn check_operation<O: Operation>(selection: SegmentSelection, operation: O, output: O::Output) {
     let request_id = Some(RequestId::generate());
-    let part = Part { request_id, snapshot: SNAPSHOT, selection, waits_for_loads: true, operation };
+    let part = Part {
+        request_id,
+        token_id: None,
+        snapshot: SNAPSHOT,
+        selection,
+        waits_for_loads: true,
+        operation,
+    };
     let results = vec![
         (0, Ok(PartOutput { digest: 4, output })),
         (1, Err(Refusal::Loading(vec![ShardId::from_index(5)]))),

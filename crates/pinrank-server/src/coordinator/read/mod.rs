@@ -238,7 +238,7 @@ impl Coordinator {
         request.convert_ids(pin.snapshot().schema.id_type())?;
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let (_, rows) = Cursor::open(
-            self.search.clone(),
+            self.search.for_token(caller.token_id),
             pin.snapshot().clone(),
             barred_rows,
             request,

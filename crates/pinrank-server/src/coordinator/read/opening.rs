@@ -69,10 +69,11 @@ impl Coordinator {
             None => self.pin_for_caller(caller, &request),
         });
         let head_table_id = head.as_ref().map(|head| head.id.table_id);
+        let search = self.search.for_token(caller.token_id);
         let mut speculation = match head {
             Some(head) => {
                 let reservation = self.reserve_memory(caller.token_id, 0)?;
-                Some(Speculation::new(self.search.clone(), head, request.clone(), reservation))
+                Some(Speculation::new(search.clone(), head, request.clone(), reservation))
             }
             None => None,
         };
@@ -89,7 +90,7 @@ impl Coordinator {
         (&mut pinning).await;
         let pin = std::pin::Pin::new(&mut pinning).take_output().expect("it has completed")?;
         drop(pinning);
-        let (search, snapshot) = (self.search.clone(), pin.snapshot().clone());
+        let snapshot = pin.snapshot().clone();
         if may_speculate && head_table_id != Some(snapshot.id.table_id) {
             let known_table = (snapshot.id.table_id, Arc::default());
             self.speculations.tables.insert(request.table.clone(), known_table);
