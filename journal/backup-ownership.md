@@ -45,7 +45,7 @@ wrote into production's series. Now it continues only on a store that is known t
 
 ## What cannot be fixed
 
-A clone with `--store none`, or on a block-level snapshot of the store, has every attribute of the original. While the original is down, the clone's catalog, store and location equal those after a real rollback.
+A clone on a block-level snapshot has every attribute of the original. We first believed that of [every clone without a store](cluster-forks.md). While the original is down, the clone's catalog, store and location equal those after a real rollback.
 A refusal there would refuse every rollback of such clusters. Once the original writes again, its progress shows the clone, as before.
 
 ## Costs

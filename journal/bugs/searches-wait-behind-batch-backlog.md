@@ -17,7 +17,7 @@ threads, 3.1M rows, 1,100 searches a second and a burst of 208 batch queries eac
 the editors' p90 fell from 291 to 24 ms and their p99 from 475 to 35, while the batch queries' p95 was 401 and 374 ms. At 660 a second the p99 was 36 and 28 ms.
 Filling scans only to 16 or 12 queries gained nothing further at 1,100 a second, and delayed the batches, so 24 stays.
 
-**Test:** `search_ends_after_one_cycle_while_batch_queries_wait_for_room` in pinrank-index. **With its segments of 100 rows, it also passes without the fix,** presumably because the batches' rescorings use up so small a credit.
-With 30,000 rows it fails without the fix, at 111 scans instead of 3, and passes with it. That change of the test is still to be made.
+**Test:** `search_ends_after_one_cycle_while_batch_queries_wait_for_room` in pinrank-index. It first had segments of 100 rows, and passed without the fix too, presumably because the batches' rescorings use up so small a credit.
+With 30,000 rows it fails without the fix, at 111 scans instead of 3, and passes with it.
 
 **Cost:** A search of the queue for the first such segment, under its lock. At the lower load, the batch queries' p95 rose from 35 to 105 ms.

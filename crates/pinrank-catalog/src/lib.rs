@@ -19,10 +19,10 @@ mod model;
 pub use client::{Catalog, FormatLevel, RangeCopy, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
     CallerVerifier, ClusterClock, ClusterHealth, Duty, DutyGuard, Evidence, EvidenceStore,
-    ExpiryTimer, HealthWatch, Incarnation, JoinOptions, Membership, Mirror, MirrorEntry,
-    MirrorState, NODE_PREFIX, NodeHealth, NodeIdentity, NodeInfo, PeerClient, Roles, Verdict, Zone,
-    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, read_cluster_id,
-    run_timer_expiry, split_batches,
+    ExpiryTimer, HealthWatch, IDENTITY_FILE_NAME, Incarnation, JoinOptions, Membership, Mirror,
+    MirrorEntry, MirrorState, NODE_PREFIX, NodeHealth, NodeIdentity, NodeInfo, PeerClient, Roles,
+    Verdict, Zone, confirm_stopped_directory, is_durable_cluster_key, open_data_directory,
+    read_cluster_id, run_timer_expiry, split_batches,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential, check_etcd_version};

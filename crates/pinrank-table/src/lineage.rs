@@ -3,31 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use pinrank_catalog::{
-    Compare, KeyValue, Operation, Revision, Transaction, encode_record, split_batches,
-};
+use pinrank_catalog::{Compare, KeyValue, Operation, Revision, Transaction, encode_record};
 use pinrank_core::api::{Lineage, Origin, RelatedTable, SourceVersions, merge_versions};
 use pinrank_core::{Result, SnapshotId, TableId};
-use serde::Serialize;
 
 use crate::blocklist::DroppedRecord;
 use crate::keys::{LINEAGE_PREFIX, TableKeys, parse_key_suffix};
 use crate::log::TableState;
 use crate::{Snapshot, TableSelector, Tables};
 
-/// Holds the last incarnation of the catalog for which every table has a branch.
-const INCARNATION_KEY: &str = "lineage-incarnation";
 /// A lineage of this size records no further copies, which then count as the table's own takedowns.
 const MAX_LINEAGE_BYTES: usize = 256 << 10;
-
-#[derive(Serialize)]
-struct IncarnationRecord {
-    incarnation_id: u64,
-}
-
-fn compute_branch_id(table_id: TableId, incarnation_id: u64) -> TableId {
-    TableId((u128::from_le_bytes(table_id.0) ^ u128::from(incarnation_id)).to_le_bytes())
-}
 
 /// What remains of a table.
 enum TableEntry {
@@ -130,52 +116,6 @@ impl Tables {
             transaction.success.push(Operation::put(key, value));
         }
         Ok(())
-    }
-
-    /// Returns whether an earlier release accepted the last rollback, and so has committed since
-    /// without starting branches.
-    pub(crate) async fn has_reused_versions(&self) -> Result<bool> {
-        let (incarnation_id, history_id) = tokio::try_join!(
-            self.catalog().read_incarnation_id(),
-            self.storage().read_history_id()
-        )?;
-        Ok(incarnation_id != 0 && Some(incarnation_id) == history_id)
-    }
-
-    /// Starts a branch of each table after a rollback or a recovery, which reuses version numbers.
-    /// Each coordinator calls it before it serves, so no commit precedes the branch.
-    pub async fn record_incarnation(&self) -> Result<()> {
-        let (catalog, incarnation_id) =
-            (self.catalog(), self.catalog().read_incarnation_id().await?);
-        if incarnation_id == 0 || self.has_reused_versions().await? {
-            return Ok(());
-        }
-        let marker = encode_record(&IncarnationRecord { incarnation_id });
-        loop {
-            let entry = catalog.get(INCARNATION_KEY).await?;
-            if entry.as_ref().is_some_and(|entry| entry.value == marker) {
-                return Ok(());
-            }
-            let is_unfinished =
-                Compare::mod_revision(INCARNATION_KEY, entry.map_or(0, |entry| entry.mod_revision));
-            let (heads, mut lineages) = tokio::try_join!(self.list_heads(), self.list_lineages())?;
-            let mut puts = Vec::new();
-            for (_, SnapshotId { table_id, version, .. }) in heads {
-                let mut lineage = lineages.remove(&table_id).unwrap_or_default();
-                let branch_id = compute_branch_id(table_id, incarnation_id);
-                if lineage.branch_id != Some(branch_id) {
-                    lineage.start_branch(table_id, version, branch_id);
-                    puts.push((TableKeys(table_id).lineage_key(), encode_record(&lineage)));
-                }
-            }
-            puts.push((INCARNATION_KEY.to_owned(), marker.clone()));
-            // Until the marker is stored nothing commits, so concurrent calls write equal values.
-            for batch in split_batches(puts) {
-                catalog
-                    .transact_idempotent(Transaction::new([is_unfinished.clone()], batch))
-                    .await?;
-            }
-        }
     }
 
     async fn list_lineages(&self) -> Result<BTreeMap<TableId, Lineage>> {

@@ -1,38 +1,28 @@
-"""A clone of a cluster without a store cannot be told from a rollback of the original."""
+"""A clone on a snapshot of the whole volume cannot be told from its original while that is down."""
 
 import shutil
 
 import pytest
 
-from support.backups import run_backup, run_backup_process
+from support.backups import run_backup
 from support.cluster import Cluster
 from support.commands import create_rows
-from support.rollback import accept_rollback, save_catalog, stop_cluster
+from support.promises import BrokenPromiseError, check_promise
+from support.rollback import snapshot_file, stop_cluster
 
 
-class DeletedRowError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=DeletedRowError, reason="no store identifies the original")
-def test_takedown_of_a_clone_without_a_store_needs_a_decision(tmp_path):
-    location, options = tmp_path / "backups", ["--store=none", "--replicas=1"]
-    with Cluster(tmp_path / "site", *options, node_count=1) as site:
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="no attribute differs")
+def test_prune_of_a_snapshot_keeps_the_backups_of_the_stopped_original(tmp_path):
+    location = tmp_path / "backups"
+    with Cluster(tmp_path / "site", node_count=1) as site:
         rows = create_rows(range(4))
         site.connect_client().create_table("photos", rows, vector_column="embedding")
         run_backup(site, "create", "photos", location)
-        catalog_path = save_catalog(site, tmp_path)
-        backup_id = run_backup(site, "create", "photos", location)["backup_id"]
         stop_cluster(site)
-    clone = Cluster(shutil.copytree(tmp_path / "site", tmp_path / "clone"), *options, node_count=1)
-    shutil.copy(catalog_path, clone.data_directory)
-    accept_rollback(clone)
-    with clone, Cluster(tmp_path / "new-site", node_count=1) as new_site:
-        clone.connect_client().open_table("photos").take_down([0])
+    directory = shutil.copytree(
+        site.data_directory, tmp_path / "clone", copy_function=snapshot_file
+    )
+    with Cluster(directory, node_count=1) as clone:
         run_backup(clone, "create", "photos", location)
-        arguments = ["restore", "photos", location, f"--backup-id={backup_id}"]
-        process = run_backup_process(new_site, *arguments)
-        if process.returncode:
-            assert "--exclude-takedowns" in process.stderr
-        elif new_site.connect_client().open_table("photos").scan().to_arrow().num_rows < 4:
-            raise DeletedRowError
+        result = run_backup(clone, "prune", "photos", location, "--keep=1")
+    check_promise(not result["deleted_backup_ids"], "the backup of the original is deleted")

@@ -6,6 +6,7 @@ import pytest
 
 from support.backups import list_backups, run_backup, wait_for_takedowns
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
+from support.commands import create_rows
 from support.data import create_table, generate_photos
 from support.releases import RELEASES_DIRECTORY, REQUIRES_RELEASES, read_result
 from support.rollback import (
@@ -157,3 +158,19 @@ def test_erasure_with_a_reused_version_marks_backups_of_the_previous_release(
         run_backup(site, "prune", "photos", location, "--erased")
         assert list_backup_ids(site, location) == [backup_id]
         assert find_files([location], IMAGE) == []
+
+
+def test_prune_keeps_the_takedowns_that_a_stopped_source_needs(location, tmp_path):
+    with Cluster(tmp_path / "new-site", node_count=1) as new_site:
+        with Cluster(tmp_path / "old-site", node_count=1) as old_site:
+            rows = create_rows(range(8))
+            old_site.connect_client().create_table("photos", rows, vector_column="embedding")
+            run_backup(old_site, "create", "photos", location)
+            run_backup(new_site, "restore", "photos", location)
+            run_backup(new_site, "create", "photos", location)
+            run_backup(old_site, "create", "photos", location)
+        new_site.connect_client().open_table("photos").take_down([5])
+        run_backup(new_site, "create", "photos", location)
+        # The prune itself waits for the minute after which a source counts as stopped.
+        error = "of another cluster needs those of table 'photos'"
+        run_backup(new_site, "prune", "photos", location, "--keep=0", error=error)

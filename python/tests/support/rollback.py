@@ -1,6 +1,7 @@
 """Stops a cluster, accepts its restored catalog, and waits for the blockers of an erasure."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -72,3 +73,9 @@ def wait_for_blocker(table, erasure_id, text):
         return any(text in blocker for blocker in erasure["blockers"])
 
     wait_until(has_blocker)
+
+
+def snapshot_file(source, destination):
+    """Copy a file, but keep the inodes that identify a cluster, as a snapshot of a volume does."""
+    is_identity = source.endswith(("/pinrank-store.json", "/identity.json"))
+    (os.link if is_identity else shutil.copy2)(source, destination)

@@ -18,9 +18,9 @@ pub use clock::ClusterClock;
 pub use duty::{Duty, DutyGuard, HealthWatch};
 pub use health::{ClusterHealth, NodeHealth, Verdict};
 pub use identity::{
-    CallerVerifier, Evidence, EvidenceStore, Incarnation, JoinOptions, NodeIdentity, PeerClient,
-    confirm_stopped_directory, is_durable_cluster_key, open_data_directory, read_cluster_id,
-    split_batches,
+    CallerVerifier, Evidence, EvidenceStore, IDENTITY_FILE_NAME, Incarnation, JoinOptions,
+    NodeIdentity, PeerClient, confirm_stopped_directory, is_durable_cluster_key,
+    open_data_directory, read_cluster_id, split_batches,
 };
 pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};

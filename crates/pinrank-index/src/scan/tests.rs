@@ -107,7 +107,8 @@ fn interactive_scan_takes_a_third_as_many_batch_queries_or_fills_up_to_24() {
 
 #[test]
 fn search_ends_after_one_cycle_while_batch_queries_wait_for_room() {
-    let (mut scanner, table) = (TestScanner::new(), create_table(3, 100));
+    // With small segments, the rescorings of the batch alone would use up its credit.
+    let (mut scanner, table) = (TestScanner::new(), create_table(3, 30_000));
     let _batch = scanner.push_request(&table, 400, Batch);
     let mut first = scanner.push_request(&table, 1, Interactive);
     let mut later_searches = Vec::new();

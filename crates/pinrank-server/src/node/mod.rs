@@ -100,6 +100,7 @@ impl Node {
             storage.record_rollback(history_id).await?;
         }
         if config.roles.coordinator {
+            storage.record_directory().await?;
             tables.record_incarnation().await?;
         }
         identity.register_node(membership.local_node()).await?;

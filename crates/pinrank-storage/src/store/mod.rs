@@ -8,6 +8,7 @@ mod damage;
 mod directory;
 mod entries;
 mod fingerprint;
+mod fork;
 mod gate;
 mod generation;
 mod identity;

@@ -9,11 +9,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::ObjectStoreExt;
-use pinrank_catalog::{Catalog, Operation, Transaction, encode_value};
+use pinrank_catalog::{Catalog, Compare, Operation, Transaction, encode_value};
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, Result};
 use serde::{Deserialize, Serialize};
 
 use super::fingerprint::Fingerprint;
+use super::fork::Fork;
 use super::generation::{GenerationObject, get_acceptance_path, read_coverage};
 use super::identity::IDENTITY_PATH;
 use super::{Store, convert_error, get_path};
@@ -31,9 +32,9 @@ struct ActiveCopy {
 }
 
 impl Store {
-    /// Records this store as the copy in use. If another one is recorded, it fails with
-    /// `INVALID_ARGUMENT` unless this one has all `live_files`. Pass `None` for a store that a
-    /// running node has confirmed.
+    /// Records this store as the copy in use. If another one is recorded, it forks the cluster, or
+    /// fails with `INVALID_ARGUMENT` unless this one has all `live_files`. Pass `None` for a store
+    /// that a running node has confirmed.
     pub async fn activate_copy(
         &self,
         catalog: &Catalog,
@@ -43,6 +44,7 @@ impl Store {
         // A node records its copy before it consumes the acceptance, so this read must be first.
         let GenerationObject { generation, is_acceptance } = self.read_last_generation().await?;
         let entry = catalog.get(ACTIVE_COPY_KEY).await?;
+        let revision = entry.as_ref().map_or(0, |entry| entry.mod_revision);
         let recorded = entry.map(|entry| entry.decode::<ActiveCopy>()).transpose()?;
         let fingerprint = self.read_fingerprint().await?;
         let mut locations = match &recorded {
@@ -58,7 +60,19 @@ impl Store {
         let copy = ActiveCopy { fingerprint, locations };
         if recorded.as_ref() != Some(&copy) {
             let put = Operation::put(ACTIVE_COPY_KEY, encode_value(&copy));
-            catalog.transact_idempotent(Transaction::new([], [put])).await?;
+            let mut transaction = Transaction::new([], []);
+            // The replica of a bucket can keep the times of its objects.
+            let is_copy = recorded.is_some_and(|recorded| {
+                !recorded.fingerprint.is_same_object(&fingerprint)
+                    || is_new_location && self.directory.is_none()
+            });
+            if is_copy {
+                // Of the nodes that start together on a copy, one forks the cluster.
+                transaction = Fork::read(catalog).await?.create_next().create_update();
+                transaction.compares = vec![Compare::mod_revision(ACTIVE_COPY_KEY, revision)];
+            }
+            transaction.success.push(put);
+            catalog.transact_idempotent(transaction).await?;
         }
         if is_acceptance {
             // The next generation replaces the acceptance, which must not cover later copies.

@@ -69,7 +69,7 @@ impl CopyFiles {
     }
 }
 
-/// A rollback revives files that a prune has deleted, so a receipt holds only in its incarnation.
+/// A rollback revives files that a prune has deleted, so a receipt holds only for its writer ID.
 pub(super) async fn format_receipt_prefix(tables: &Tables) -> Result<String> {
-    Ok(format!("{:x}-", tables.catalog().read_incarnation_id().await?))
+    Ok(format!("{:x}-", tables.storage().read_writer_id().await?))
 }

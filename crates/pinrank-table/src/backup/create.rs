@@ -172,7 +172,7 @@ impl BackupJob<'_> {
         let erased_version = find_erased_version(&erasures, table_id, &head, table.state.floor);
         let summary = Summary {
             sequence: Some(sequence),
-            incarnation_id: tables.catalog().read_incarnation_id().await?,
+            incarnation_id: tables.storage().read_writer_id().await?,
             version: head.id.version,
             created_at,
             row_count: head.summary.row_count,

@@ -21,7 +21,7 @@ use super::series::{Series, SeriesAddress, SeriesOrigin};
 use super::takedown_pages::Backlog;
 use crate::{BlocklistRecord, TableSelector, TableWriter, Tables};
 
-const FEED_PREFIX: &str = "backups/feeds/";
+pub(super) const FEED_PREFIX: &str = "backups/feeds/";
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// How often a feed without new takedowns renews its progress.
 const IDLE_INTERVAL_MS: u64 = 15_000;
@@ -40,7 +40,7 @@ pub(super) struct Feed {
     pub table_id: TableId,
     /// That of the series.
     #[serde(default)]
-    incarnation_id: u64,
+    pub incarnation_id: u64,
     pub progress: Progress,
     /// The cluster clock at `progress`.
     cluster_time_ms: u64,
@@ -75,7 +75,7 @@ fn format_key(table_id: TableId, url: &str) -> String {
 }
 
 impl Feed {
-    fn decode(entry: &KeyValue) -> Result<Self> {
+    pub fn decode(entry: &KeyValue) -> Result<Self> {
         let (revision, create_revision) = (entry.mod_revision, entry.create_revision);
         Ok(Self { revision, create_revision, ..entry.decode_record()? })
     }
@@ -106,7 +106,7 @@ impl Feed {
             let table_id = tables.read_selected_head(table).await?.table_id;
             match Self::find(tables, &format_key(table_id, root.get_url())).await? {
                 Some(feed)
-                    if feed.is_inherited(tables).await? || feed.is_sealed(tables).await? =>
+                    if feed.is_inherited(tables).await? || feed.has_ended(tables).await? =>
                 {
                     feed.replace_series(tables).await?
                 }
@@ -135,7 +135,7 @@ impl Feed {
         let (catalog, time) = (tables.catalog(), Utc::now());
         let origin = SeriesOrigin {
             cluster_id: read_cluster_id(catalog).await?,
-            incarnation_id: catalog.read_incarnation_id().await?,
+            incarnation_id: tables.storage().read_writer_id().await?,
             created_at: time,
             lineage: tables.read_stored_lineage(table_id).await?.0,
             has_all_takedowns: catalog.read_format_level().await? >= FormatLevel::RELEASE_0_3_1,
@@ -161,11 +161,11 @@ impl Feed {
         })
     }
 
-    /// Returns whether the series belongs to an earlier incarnation, which may still write it, as
+    /// Returns whether the series belongs to an earlier writer ID, which may still write it, as
     /// production does during a drill. A restore by release 0.3.0 ignores a second series, so below
     /// format level 3 a cluster that is known to have kept its store continues the series.
     pub async fn is_inherited(&self, tables: &Tables) -> Result<bool> {
-        let incarnation_id = tables.catalog().read_incarnation_id().await?;
+        let incarnation_id = tables.storage().read_writer_id().await?;
         if incarnation_id == self.incarnation_id {
             return Ok(false);
         }
@@ -177,7 +177,7 @@ impl Feed {
         if store.is_none() {
             let series = Series::open(tables.storage(), &self.address).await?;
             if series.origin.incarnation_id == incarnation_id
-                || tables.has_reused_versions().await?
+                || Some(incarnation_id) == tables.storage().read_history_id().await?
             {
                 return Ok(false);
             }
@@ -187,17 +187,32 @@ impl Feed {
         Ok(!store.is_same_store(&tables.storage().read_store_instance().await?))
     }
 
-    async fn is_sealed(&self, tables: &Tables) -> Result<bool> {
-        Series::open(tables.storage(), &self.address).await?.is_sealed().await
+    /// Returns whether another cluster has pruned the series, or a copy of this one has written to it.
+    async fn has_ended(&self, tables: &Tables) -> Result<bool> {
+        let series = Series::open(tables.storage(), &self.address).await?;
+        Ok(self.detect_copy(tables, &series).await? || series.is_sealed().await?)
     }
 
     /// Has no effect on the record if that has changed since it was read.
     async fn replace_series(&self, tables: &Tables) -> Result<()> {
+        self.start_branch(tables).await?;
         // The new series must not start in a bare mount point.
         Series::open(tables.storage(), &self.address).await?;
         let root = tables.storage().open_backup_location(&self.address.url, false).await?;
         let feed = Self::create_series(tables, &self.table, self.table_id, &root).await?;
-        Self { revision: self.revision, ..feed }.store(tables).await.map(drop)
+        Self { revision: self.revision, ..feed }.store_progress(tables).await.map(drop)
+    }
+
+    /// A copy's takedowns can differ only after those that an inherited feed has sent.
+    pub async fn start_branch(&self, tables: &Tables) -> Result<()> {
+        if !self.is_inherited(tables).await? {
+            return Ok(());
+        }
+        let feeds = Self::list_for_table(tables, self.table_id).await?;
+        let versions = feeds
+            .iter()
+            .map(|it| it.progress.takedown_version.max(it.progress.last_erasure_version));
+        tables.start_late_branch(self.table_id, versions.min().unwrap_or(0)).await
     }
 
     /// Returns the current record. Fails if the series has ended.
@@ -226,6 +241,13 @@ impl Feed {
     /// Returns false, and has no effect, if the record has changed since it was read.
     async fn store(&self, tables: &Tables) -> Result<bool> {
         Ok(tables.catalog().transact_idempotent(self.create_update()).await?.succeeded)
+    }
+
+    /// Like [`Self::store`], for a record that counts a new progress.
+    async fn store_progress(&self, tables: &Tables) -> Result<bool> {
+        let mut update = self.create_update();
+        update.success.push(self.create_sender_deletion());
+        Ok(tables.catalog().transact_idempotent(update).await?.succeeded)
     }
 
     /// Sends the takedowns up to now, one page at a time. In the background it stops once another
@@ -300,6 +322,9 @@ impl Feed {
         }
 
         let series = Series::open(tables.storage(), &self.address).await?;
+        if self.detect_copy(tables, &series).await? {
+            return self.replace_series(tables).await.and(Ok(Step::Replaced));
+        }
         if has_bars {
             let after_version = next_record.is_none().then_some(after_version);
             let name =
@@ -322,8 +347,11 @@ impl Feed {
             is_finished: feed.is_finished,
             ..series.create_next_progress(tables, &self.progress, lineage).await?
         };
+        if feed.progress.counter > 0 {
+            self.register_sender(tables).await?;
+        }
         series.write_progress(&feed.progress).await?;
-        Ok(match feed.store(tables).await? {
+        Ok(match feed.store_progress(tables).await? {
             true => Step::Finished(feed.progress.into()),
             false => Step::Lost,
         })

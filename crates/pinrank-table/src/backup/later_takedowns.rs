@@ -53,6 +53,13 @@ impl Tables {
         new_table_id: TableId,
     ) -> Result<LaterTakedowns> {
         let RestoredSource { root, series, backup_id, history_id, table } = source;
+        // The local table must not count as the backup's branch if a copy of this cluster made that.
+        for feed in Feed::list_for_table(self, series.table_id).await? {
+            if feed.address.name == series.address.name {
+                feed.detect_copy(self, series).await?;
+                feed.start_branch(self).await?;
+            }
+        }
         // The copy of the files may have taken days.
         let (start_time, all_series) = (Utc::now(), Series::list(root).await?);
         let backups =

@@ -28,6 +28,7 @@ mod restore;
 mod restore_record;
 mod saved_table;
 mod selection;
+mod senders;
 mod series;
 mod sources;
 mod takedown_candidates;

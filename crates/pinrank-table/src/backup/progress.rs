@@ -11,11 +11,12 @@ use pinrank_storage::{BackupLocation, StoreInstance};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::senders::SENDER_ID;
 use super::series::Series;
 use super::sources::SourceSeriesMap;
 use crate::Tables;
 
-/// The directory of the objects `COUNTER-NONCE`.
+/// The directory of the objects `COUNTER-NONCE-SENDER`.
 const PROGRESS: &str = "progress";
 /// Holds the progress with counter 0, or a copy of a counted one. Release 0.3.0 reads only this
 /// object, and prunes the series of another cluster that does not renew it.
@@ -115,7 +116,7 @@ impl Series {
         if counter == 0 {
             return Ok(());
         }
-        let name = format!("{counter}-{:08x}", rand::random::<u32>());
+        let name = format!("{counter}-{:08x}-{}", rand::random::<u32>(), *SENDER_ID);
         self.write_record(PROGRESS, &name, progress).await?;
         if !counter.is_multiple_of(DELETION_PERIOD) {
             return Ok(());
@@ -131,6 +132,14 @@ impl Series {
             tracing::warn!(self.address.url, %error, "cannot delete the old progress of a backup");
         }
         Ok(())
+    }
+
+    /// Lists the counter and the sender of each counted progress.
+    pub async fn list_progress_senders(&self) -> Result<Vec<(u64, String)>> {
+        let names = self.list_names(PROGRESS).await?;
+        let parse_name =
+            |name: &String| Some((parse_counter(name)?, name.rsplit_once('-')?.1.to_owned()));
+        Ok(names.iter().filter_map(parse_name).collect())
     }
 
     /// A series lacks it during its creation and its deletion.

@@ -69,6 +69,7 @@ impl Series {
 fn add_feed_deletion(transaction: &mut Transaction, feed: &Feed) {
     transaction.compares.push(Compare::create_revision(feed.get_key(), feed.create_revision));
     transaction.success.extend([feed.get_key(), format_prune_key(feed)].map(Operation::delete));
+    transaction.success.push(feed.create_sender_deletion());
 }
 
 /// One attempt of `prune_backups`.
@@ -152,7 +153,10 @@ impl PruneJob<'_> {
             // Both fail at a bare mount point. Only an erasure that is sent marks backups.
             match action.erased {
                 true => drop(feed.send_takedowns(tables, SendMode::Forced).await?),
-                false => drop(Series::open(tables.storage(), &feed.address).await?),
+                false => {
+                    let series = Series::open(tables.storage(), &feed.address).await?;
+                    feed.detect_copy(tables, &series).await?;
+                }
             }
         }
         let other_states = self.request.list_other_states::<PruneState>(tables).await?;

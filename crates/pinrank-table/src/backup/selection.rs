@@ -57,7 +57,7 @@ impl<'a> Selector<'a> {
         let catalog = tables.catalog();
         let (cluster_id, incarnation_id, feeds) = tokio::try_join!(
             read_cluster_id(catalog),
-            catalog.read_incarnation_id(),
+            tables.storage().read_writer_id(),
             Feed::list(tables)
         )?;
         let own_series = Vec::new();
@@ -129,6 +129,22 @@ impl<'a> Selector<'a> {
         let checks = FuturesUnordered::new();
         for series in series_list {
             checks.push(has_stopped(series));
+        }
+        checks.try_all(future::ready).await
+    }
+
+    /// Like [`Self::have_all_stopped`], but a series may have been written since it was recorded.
+    async fn are_all_idle(&self, series_list: &[&Series]) -> Result<bool> {
+        let time_ms = self.tables.clock().read_time_ms().await?;
+        let is_idle = async |series: &Series| {
+            let Ok(progress) = series.get_progress() else { return Ok(false) };
+            let recorded = self.find_observation(series).filter(|it| it.is_current(progress));
+            let observation = recorded.cloned().unwrap_or(Observation::new(progress, time_ms));
+            self.wait_until_idle(series, &observation).await
+        };
+        let checks = FuturesUnordered::new();
+        for series in series_list {
+            checks.push(is_idle(series));
         }
         checks.try_all(future::ready).await
     }
@@ -226,12 +242,16 @@ impl<'a> Selector<'a> {
             })
         });
         let needed_id = source_backup_id.filter(|_| has_own_takedowns);
-        if has_related_backup && needed_id.is_none() || !self.have_all_stopped(&sources).await? {
-            return Ok(Vec::new());
-        }
         let Some(id) = needed_id else {
+            if has_related_backup || !self.have_all_stopped(&sources).await? {
+                sources.clear();
+            }
             return Ok(sources.into_iter().filter(|series| self.has_name(series)).collect());
         };
+        // The source of a planned move runs after the restore, and stops later.
+        if !self.are_all_idle(&sources).await? {
+            return Ok(Vec::new());
+        }
         let PruneBackups { source_table: table, url, .. } = self.action;
         Err(Error::conflict(format!(
             "takedowns are no longer sent to {url}, but nothing is deleted, because backup {id} of \

@@ -51,7 +51,7 @@ struct Identity {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SeriesOrigin {
     pub cluster_id: Option<ClusterId>,
-    /// That of the catalog. No other incarnation writes the series.
+    /// The cluster's writer ID. No other incarnation or fork writes the series.
     #[serde(default)]
     pub incarnation_id: u64,
     pub created_at: DateTime<Utc>,
@@ -68,7 +68,7 @@ pub(super) struct Summary {
     /// Above those of all related backups at its start. Release 0.3.0 stores none.
     #[serde(default)]
     pub sequence: Option<u64>,
-    /// That of the catalog. Below format level 3 a series continues after a rollback, which reuses
+    /// The writer ID. Below format level 3 a series continues after a rollback, which reuses
     /// versions.
     #[serde(default)]
     pub incarnation_id: u64,

@@ -35,6 +35,7 @@ use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 pub use self::incarnation::Incarnation;
 use self::observation::Observation;
 pub use self::recovery::{is_durable_cluster_key, split_batches};
+pub use self::stored::IDENTITY_FILE_NAME;
 use self::stored::{
     StoredIdentity, read_evidence, read_identity, read_observed_evidence, write_identity,
 };

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::Evidence;
 use crate::Revision;
 
-const DOCUMENT_NAME: &str = "identity.json";
+/// A file of each data directory that is written again only after damage.
+pub const IDENTITY_FILE_NAME: &str = "identity.json";
 const OBSERVED_PREFIX: &str = "observed-";
 const FORMAT_VERSION: u32 = 1;
 
@@ -54,7 +55,7 @@ pub(super) fn read_identity(directory: &Path) -> Result<Option<StoredIdentity>> 
     };
     if document != Ok(Some(identity)) {
         let outcome = write_identity(directory, &identity);
-        tracing::warn!(?outcome, "restoring {DOCUMENT_NAME}, which is damaged or out of date");
+        tracing::warn!(?outcome, "restoring {IDENTITY_FILE_NAME}, which is damaged or out of date");
     }
     Ok(Some(identity))
 }
@@ -65,7 +66,7 @@ pub(super) fn write_identity(directory: &Path, identity: &StoredIdentity) -> io:
     let previous_names = previous_identities.iter().map(StoredIdentity::format_file_name);
     replace_names(directory, previous_names, identity.format_file_name())?;
 
-    let path = directory.join(DOCUMENT_NAME);
+    let path = directory.join(IDENTITY_FILE_NAME);
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
     file.write_all(&serde_json::to_vec_pretty(identity)?)?;
@@ -131,17 +132,17 @@ fn parse_file_names<T>(directory: &Path, parse: fn(&str) -> Option<T>) -> io::Re
 }
 
 fn read_document(directory: &Path) -> Result<Option<StoredIdentity>> {
-    let bytes = match fs::read(directory.join(DOCUMENT_NAME)) {
+    let bytes = match fs::read(directory.join(IDENTITY_FILE_NAME)) {
         Ok(bytes) => bytes,
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        Err(error) => return Err(Error::unavailable(error).with_context(DOCUMENT_NAME)),
+        Err(error) => return Err(Error::unavailable(error).with_context(IDENTITY_FILE_NAME)),
     };
-    let convert_error = |error| Error::data_corrupted(error).with_context(DOCUMENT_NAME);
+    let convert_error = |error| Error::data_corrupted(error).with_context(IDENTITY_FILE_NAME);
     let document: serde_json::Value = serde_json::from_slice(&bytes).map_err(convert_error)?;
     let version = &document["format_version"];
     if *version != FORMAT_VERSION {
         return Err(Error::invalid_argument(format!(
-            "{DOCUMENT_NAME} has format version {version}; this build reads version {FORMAT_VERSION}"
+            "{IDENTITY_FILE_NAME} has format version {version}; this build reads version {FORMAT_VERSION}"
         )));
     }
     serde_json::from_value(document).map(Some).map_err(convert_error)

@@ -63,6 +63,8 @@ struct Summary {
 
 struct World {
     rng: StdRng,
+    /// Whether production returns to a snapshot of all its disks, instead of accepting a rollback.
+    uses_snapshots: bool,
     directory: TempDir,
     site: Site,
     /// Counts the sites that production has lost.
@@ -84,12 +86,13 @@ struct World {
 }
 
 impl World {
-    async fn start(seed: u64) -> Self {
+    async fn start(seed: u64, uses_snapshots: bool) -> Self {
         let directory = create_directory();
         let site = Site::start(&directory.path().join("location")).await;
         site.client.node.create_table(&Rows::new(), None).await.unwrap();
         let mut world = Self {
             rng: StdRng::seed_from_u64(seed),
+            uses_snapshots,
             directory,
             site,
             site_index: 0,
@@ -140,6 +143,9 @@ impl World {
             }
         }
         assert_eq!(self.list_production_ids().await, self.list_expected_ids());
+        // The progress of an interrupted step must not count as that of a copy.
+        let fork = self.site.cluster.catalog.get("storage/fork").await.unwrap();
+        assert!(self.uses_snapshots || fork.is_none());
     }
 
     /// Oldest first.
@@ -355,7 +361,11 @@ impl World {
 
     /// The lost versions have takedowns and a backup. The last of those may be repeated and lifted.
     async fn roll_back(&mut self) {
-        let (copy, table) = (self.site.create_copy().await, self.table.clone());
+        let copy = match self.uses_snapshots {
+            true => self.site.create_snapshot().await,
+            false => self.site.create_copy().await,
+        };
+        let table = self.table.clone();
         for _ in 0..self.rng.random_range(0..4) {
             self.add_rows().await;
             self.bar_row(false).await;
@@ -364,8 +374,8 @@ impl World {
         self.site.stop_maintenance();
         sleep(FEED_DELAY).await;
         (self.site, self.table) = (Site::recover(&self.get_location(), copy).await, table);
-        self.record_branch().await;
         sleep(FEED_DELAY).await;
+        self.record_branch().await;
         if let Some(&id) = self.takedowns.last().filter(|id| self.table.rows.contains_key(id))
             && self.rng.random()
         {
@@ -421,12 +431,11 @@ impl World {
 }
 
 /// `PINRANK_BACKUP_SEED` selects another history.
-#[tokio::test(start_paused = true)]
-async fn random_histories_of_backups_match_the_model() {
+async fn run_random_histories(uses_snapshots: bool) {
     let seed = std::env::var("PINRANK_BACKUP_SEED").ok().map(|seed| seed.parse().unwrap());
     for seed in seed.map_or(0..8, |seed: u64| seed..seed + 1) {
         println!("seed {seed}");
-        let mut world = Box::pin(World::start(seed)).await;
+        let mut world = Box::pin(World::start(seed, uses_snapshots)).await;
         for _ in 0..STEP_COUNT {
             Box::pin(world.take_step()).await;
         }
@@ -434,4 +443,14 @@ async fn random_histories_of_backups_match_the_model() {
             Box::pin(world.restore_backup(index)).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_histories_of_backups_match_the_model() {
+    run_random_histories(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_histories_with_returns_to_snapshots_match_the_model() {
+    run_random_histories(true).await;
 }

@@ -60,6 +60,8 @@ pub struct SiteCopy {
     files: Vec<(PathBuf, Vec<u8>)>,
     /// The time of the store's identity object, in seconds. `None` gives a store with another one.
     pub store_time: Option<u64>,
+    /// Whether it is a snapshot of all disks, which starts without a rollback.
+    is_snapshot: bool,
 }
 
 static NEXT_STORE_TIME: AtomicU64 = AtomicU64::new(1);
@@ -83,7 +85,7 @@ impl Site {
         Self::recover(location, SiteCopy::default()).await
     }
 
-    /// Starts a new incarnation.
+    /// Starts a new incarnation, unless `copy` is a snapshot.
     pub async fn recover(location: &Path, copy: SiteCopy) -> Self {
         let (catalog, store) = (Catalog::in_memory(), create_directory());
         for KeyValue { key, value, .. } in copy.entries {
@@ -97,7 +99,9 @@ impl Site {
         let store_time = copy.store_time.unwrap_or_else(create_time);
         let identity = fs::File::create(store.path().join("pinrank-store.json")).unwrap();
         identity.set_modified(UNIX_EPOCH + Duration::from_secs(store_time)).unwrap();
-        catalog.force_new_incarnation().await.unwrap();
+        if !copy.is_snapshot {
+            catalog.force_new_incarnation().await.unwrap();
+        }
         let (opener, url) = (Storage::in_memory(catalog.clone()), store.path().to_str().unwrap());
         let directory = opener.open_backup_location(url, false).await.unwrap();
         let storage = directory.open_storage(catalog.clone());
@@ -147,7 +151,20 @@ impl Site {
         let files = list_files(&self.store.path().join("files")).into_iter().filter_map(|path| {
             Some((path.strip_prefix(self.store.path()).unwrap().to_owned(), fs::read(&path).ok()?))
         });
-        SiteCopy { entries, files: files.collect(), store_time: Some(self.store_time) }
+        SiteCopy {
+            entries,
+            files: files.collect(),
+            store_time: Some(self.store_time),
+            is_snapshot: false,
+        }
+    }
+
+    pub async fn create_snapshot(&self) -> SiteCopy {
+        let mut copy = self.create_copy().await;
+        for key in ["cluster/incarnation", "lineage-incarnation", "storage/fork"] {
+            copy.entries.extend(self.cluster.catalog.get(key).await.unwrap());
+        }
+        SiteCopy { is_snapshot: true, ..copy }
     }
 
     pub async fn read_branch_id(&self) -> TableId {

@@ -1,0 +1,73 @@
+//! Notices that a copy of this cluster has written to one of its series, as after a return to an
+//! earlier copy of all its disks. See journal/cluster-forks.md.
+//!
+//! A process stores its key before it writes a progress, and the record that counts this progress
+//! deletes the key. So a progress above the record's counter whose process has no key is a copy's.
+
+use std::sync::LazyLock;
+
+use pinrank_catalog::{Compare, FormatLevel, Operation, Transaction, encode_value};
+use pinrank_core::Result;
+
+use super::feed::{FEED_PREFIX, Feed};
+use super::series::Series;
+use crate::Tables;
+
+const SENDER_PREFIX: &str = "backups/senders/";
+
+/// Identifies this process in its key, and in the names of its progress objects.
+pub(super) static SENDER_ID: LazyLock<String> =
+    LazyLock::new(|| format!("{:016x}", rand::random::<u64>()));
+
+impl Feed {
+    fn format_sender_prefix(&self) -> String {
+        format!("{SENDER_PREFIX}{}/", &self.get_key()[FEED_PREFIX.len()..])
+    }
+
+    /// Belongs in each transaction that raises the counter, or that ends the series.
+    pub fn create_sender_deletion(&self) -> Operation {
+        Operation::delete_prefix(self.format_sender_prefix())
+    }
+
+    /// Must precede each write of a counted progress to the series.
+    pub async fn register_sender(&self, tables: &Tables) -> Result<()> {
+        let transaction = Transaction::new(
+            [Compare::create_revision(self.get_key(), self.create_revision)],
+            [Operation::put(self.format_sender_prefix() + &SENDER_ID, encode_value(&()))],
+        );
+        tables.catalog().transact_idempotent(transaction).await.map(drop)
+    }
+
+    /// Forks the cluster if a copy of it has written to `series`, which is that of this feed. Returns
+    /// whether one has. The feed [is inherited](Self::is_inherited) then.
+    pub async fn detect_copy(&self, tables: &Tables, series: &Series) -> Result<bool> {
+        if tables.catalog().read_format_level().await? < FormatLevel::RELEASE_0_3_1 {
+            return Ok(false);
+        }
+        let mut objects = series.list_progress_senders().await?;
+        objects.retain(|(counter, _)| *counter > self.progress.counter);
+        if objects.is_empty() {
+            return Ok(false);
+        }
+        // This record may be stale, so the catalog is read after the listing.
+        let prefix = self.format_sender_prefix();
+        let reads = [Operation::get(self.get_key()), Operation::get_prefix(&prefix)];
+        let result = tables.catalog().transact(Transaction::new([], reads)).await?;
+        let current = result.get_entry(0).map(Self::decode).transpose()?;
+        let Some(current) = current.filter(|feed| feed.address == self.address) else {
+            return Ok(false);
+        };
+        let is_own = |(counter, sender_id): &(u64, String)| {
+            *counter <= current.progress.counter
+                || result.reads[1]
+                    .entries
+                    .iter()
+                    .any(|entry| entry.key[prefix.len()..] == *sender_id)
+        };
+        if objects.iter().all(is_own) {
+            return Ok(false);
+        }
+        tracing::warn!(%series.address, "a copy of this cluster has written to its backups");
+        tables.start_late_fork(current.incarnation_id).await.and(Ok(true))
+    }
+}
