@@ -6,6 +6,7 @@ use std::time::Duration;
 use pinrank_catalog::{
     Catalog, ClusterClock, KeyRange, KeyValue, Operation, RangeQuery, Transaction, encode_value,
 };
+use pinrank_core::memory_pool::MemoryPool;
 use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
 use pinrank_storage::{SharedRuns, Storage};
 use tokio::sync::watch;
@@ -22,7 +23,7 @@ use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
 use crate::segment::PackFilterCache;
 use crate::shared_read::SharedReader;
-use crate::snapshot::OpenTables;
+use crate::snapshot::{OpenTables, VersionBudget};
 use crate::{LocalRowSource, PatchFiles, RowSource, Snapshot, TableSelector};
 
 /// How long a node keeps the watch and the range lease of a table that it does not use.
@@ -54,6 +55,7 @@ pub(crate) struct TablesInner {
     upload_budget: UploadBudget,
     pub reader: SharedReader,
     pub open_tables: OpenTables,
+    pub version_budget: Arc<VersionBudget>,
     pub range_leases: RangeLeases,
     pub lease_cache: LeaseCache,
     pub collectors: Collectors,
@@ -95,6 +97,7 @@ impl Tables {
             idle_timeout: if is_worker { WORKER_IDLE_TIMEOUT } else { IDLE_TIMEOUT },
             is_worker,
             open_tables: OpenTables::default(),
+            version_budget: VersionBudget::new(MemoryPool::get_global().get_capacity()),
             range_leases: RangeLeases::default(),
             lease_cache: LeaseCache::new(),
             collectors: Collectors::new(),

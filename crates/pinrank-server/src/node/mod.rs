@@ -126,6 +126,7 @@ impl Node {
         }
         let (mut search, mut local_router) = (None, Router::new());
         if let Some(search_config) = search_config {
+            tables.set_role_memory(search_config.memory_budget_bytes);
             let node = SearchNode::start(
                 tables.clone(),
                 storage.clone(),

@@ -1,24 +1,21 @@
 //! The recently used versions of one table.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result, SnapshotId};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Snapshot;
 use super::loader::Load;
+use super::versions::{CachedVersions, MAX_VERSION_COUNT, VersionBudget};
 use crate::log::{LogRecord, TableLog};
 use crate::metrics;
-
-/// A cached version costs 8 bytes for each segment, plus the bitmaps that its commit changed.
-const MAX_CACHED_VERSIONS: usize = 256;
 
 /// How long a request for a new version waits for the watch before it reads the catalog.
 const WATCH_TIMEOUT: Duration = Duration::from_millis(10);
@@ -37,20 +34,20 @@ pub(crate) struct SnapshotCache {
     late_version: AtomicU64,
     /// The number of such versions since the follower last reset it.
     pub(super) late_version_count: AtomicU64,
-    versions: Mutex<BTreeMap<u64, CachedSnapshot>>,
+    versions: Arc<CachedVersions>,
     /// These serialize loads. There are two so that loading an old version never delays the head.
     new_version_lock: tokio::sync::Mutex<()>,
     old_version_lock: tokio::sync::Mutex<()>,
 }
 
-struct CachedSnapshot {
-    snapshot: Arc<Snapshot>,
-    last_used: Instant,
-}
-
 impl SnapshotCache {
     /// Creates a cache that holds `head`.
-    pub fn new(log: TableLog, table_name: String, head: Arc<Snapshot>) -> Self {
+    pub fn new(
+        log: TableLog,
+        table_name: String,
+        head: Arc<Snapshot>,
+        budget: Arc<VersionBudget>,
+    ) -> Self {
         let cache = Self {
             log,
             table_name,
@@ -59,7 +56,7 @@ impl SnapshotCache {
             watched_version: AtomicU64::new(head.id.version),
             late_version: AtomicU64::new(0),
             late_version_count: AtomicU64::new(0),
-            versions: Mutex::default(),
+            versions: CachedVersions::new(budget),
             new_version_lock: tokio::sync::Mutex::default(),
             old_version_lock: tokio::sync::Mutex::default(),
         };
@@ -76,7 +73,7 @@ impl SnapshotCache {
 
     /// Returns the committed version `version`. Concurrent misses share one load.
     pub async fn get_version(&self, version: u64) -> Result<Arc<Snapshot>> {
-        if let Some(snapshot) = self.find_version(version) {
+        if let Some(snapshot) = self.versions.find_version(version) {
             return Ok(snapshot);
         }
         let mut head = self.head.subscribe();
@@ -86,12 +83,12 @@ impl SnapshotCache {
         if is_new && self.late_version.fetch_max(version, Ordering::Relaxed) < version {
             self.late_version_count.fetch_add(1, Ordering::Relaxed);
         }
-        if let Some(snapshot) = self.find_version(version) {
+        if let Some(snapshot) = self.versions.find_version(version) {
             return Ok(snapshot);
         }
         let lock = if is_new { &self.new_version_lock } else { &self.old_version_lock };
         let _guard = lock.lock().await;
-        match self.find_version(version) {
+        match self.versions.find_version(version) {
             Some(snapshot) => Ok(snapshot),
             None => self.load_version(version).await,
         }
@@ -101,10 +98,10 @@ impl SnapshotCache {
     /// version is cached.
     pub async fn apply_record(&self, record: LogRecord) -> Result<Arc<Snapshot>> {
         let version = record.id.version;
-        if let Some(snapshot) = self.find_version(version) {
+        if let Some(snapshot) = self.versions.find_version(version) {
             return Ok(snapshot);
         }
-        let Some(base) = self.find_version(version - 1) else {
+        let Some(base) = self.versions.find_version(version - 1) else {
             return self.load_distant_version(version).await;
         };
         Ok(self.insert_snapshot(Arc::new(self.log.apply_record(&base, record).await?)))
@@ -113,17 +110,7 @@ impl SnapshotCache {
     /// Adds a committed `snapshot`. Returns the cached one, which is the first that was inserted.
     pub fn insert_snapshot(&self, snapshot: Arc<Snapshot>) -> Arc<Snapshot> {
         let version = snapshot.id.version;
-        let mut versions = self.versions.lock();
-        let cached = CachedSnapshot { snapshot, last_used: Instant::now() };
-        let snapshot = versions.entry(version).or_insert(cached).snapshot.clone();
-        let mut evicted = None;
-        if versions.len() > MAX_CACHED_VERSIONS {
-            let superseded = versions.iter().take(versions.len() - 1);
-            let least_used = superseded.min_by_key(|(_, cached)| cached.last_used);
-            evicted = least_used.map(|(&key, _)| key).and_then(|key| versions.remove(&key));
-        }
-        // Freeing a segment list is too slow to do under the lock.
-        drop((versions, evicted));
+        let snapshot = self.versions.insert_snapshot(snapshot);
         self.head.send_if_modified(|head| {
             let is_newer = version > head.id.version;
             if is_newer {
@@ -137,21 +124,23 @@ impl SnapshotCache {
 
     /// Returns the newest cached version up to `max_version`.
     pub(super) fn find_newest_version(&self, max_version: u64) -> Option<Arc<Snapshot>> {
-        Some(self.versions.lock().range(..=max_version).next_back()?.1.snapshot.clone())
+        let [older, _] = self.versions.find_neighbors(max_version);
+        older
     }
 
     /// Evicts the superseded versions that were not used during the last `idle_timeout`.
     pub fn evict_idle_versions(&self, idle_timeout: Duration) {
-        let head_version = self.head.borrow().id.version;
-        self.versions.lock().retain(|&version, cached| {
-            version >= head_version || cached.last_used.elapsed() < idle_timeout
-        });
+        for (snapshot, last_used) in self.versions.list_snapshots() {
+            if last_used.elapsed() >= idle_timeout {
+                self.versions.remove_version(snapshot.id.version);
+            }
+        }
     }
 
     /// Lists the segments of which a cached version holds patch values.
     pub fn list_patched_segments(&self) -> HashSet<FileId> {
-        let snapshots = self.list_snapshots();
-        let entries = snapshots.iter().flat_map(|snapshot| &snapshot.segments);
+        let snapshots = self.versions.list_snapshots();
+        let entries = snapshots.iter().flat_map(|(snapshot, _)| &snapshot.segments);
         entries
             .filter(|entry| !entry.patches.is_empty())
             .map(|entry| entry.segment.file.id)
@@ -160,18 +149,11 @@ impl SnapshotCache {
 
     /// Evicts the superseded versions that have one of the segments `file_ids`.
     pub fn evict_segments(&self, file_ids: &[FileId]) {
-        let head_version = self.head.borrow().id.version;
-        for snapshot in self.list_snapshots() {
-            if snapshot.id.version < head_version
-                && file_ids.iter().any(|&file_id| snapshot.find_segment(file_id).is_some())
-            {
-                self.versions.lock().remove(&snapshot.id.version);
+        for (snapshot, _) in self.versions.list_snapshots() {
+            if file_ids.iter().any(|&file_id| snapshot.find_segment(file_id).is_some()) {
+                self.versions.remove_version(snapshot.id.version);
             }
         }
-    }
-
-    fn list_snapshots(&self) -> Vec<Arc<Snapshot>> {
-        self.versions.lock().values().map(|cached| cached.snapshot.clone()).collect()
     }
 
     /// Returns when the watch has not delivered a version that has been cached for `max_lag`.
@@ -192,17 +174,10 @@ impl SnapshotCache {
         self.watched_version.load(Ordering::Relaxed) < self.head.borrow().id.version
     }
 
-    fn find_version(&self, version: u64) -> Option<Arc<Snapshot>> {
-        let mut versions = self.versions.lock();
-        let cached = versions.get_mut(&version)?;
-        cached.last_used = Instant::now();
-        Some(cached.snapshot.clone())
-    }
-
     async fn load_version(&self, version: u64) -> Result<Arc<Snapshot>> {
         metrics::SNAPSHOT_LOADS.inc();
         let head_version = self.head.borrow().id.version;
-        if (head_version..head_version + MAX_CACHED_VERSIONS as u64 / 4).contains(&version) {
+        if (head_version..head_version + MAX_VERSION_COUNT as u64 / 4).contains(&version) {
             // Other requests are about to name the versions in between, so cache each of them.
             let records = self.log.read_records(head_version + 1..=version, None);
             let last = records
@@ -216,11 +191,7 @@ impl SnapshotCache {
     }
 
     async fn load_distant_version(&self, version: u64) -> Result<Arc<Snapshot>> {
-        let [older, newer] = {
-            let versions = self.versions.lock();
-            [versions.range(..version).next_back(), versions.range(version..).next()]
-                .map(|neighbor| neighbor.map(|(_, cached)| cached.snapshot.clone()))
-        };
+        let [older, newer] = self.versions.find_neighbors(version);
         let mut snapshot =
             self.log.load_snapshot(version, Load::Snapshot(older.as_deref())).await?;
         let snapshot = run_blocking(move || {

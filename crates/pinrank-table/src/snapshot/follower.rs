@@ -114,6 +114,12 @@ impl Tables {
         result
     }
 
+    /// Limits the superseded versions that this node caches to a fraction of `memory_bytes`, instead of
+    /// the same fraction of the memory pool.
+    pub fn set_role_memory(&self, memory_bytes: usize) {
+        self.inner.version_budget.set_role_memory(memory_bytes);
+    }
+
     /// Returns whether this node follows `table_id`. That does not count as a use of the table.
     pub(crate) fn is_open(&self, table_id: TableId) -> bool {
         self.inner.open_tables.0.lock().contains_key(&table_id)
@@ -138,7 +144,8 @@ impl Tables {
                 return Err(error);
             }
         };
-        let cache = Arc::new(SnapshotCache::new(log, table_name, head));
+        let budget = self.inner.version_budget.clone();
+        let cache = Arc::new(SnapshotCache::new(log, table_name, head, budget));
         let (patch_files, idle_timeout) = (self.patch_files().clone(), self.inner.idle_timeout);
         self.spawn_task(self.inner.open_tables.clone().run_follower(
             cache.clone(),

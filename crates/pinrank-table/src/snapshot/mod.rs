@@ -7,6 +7,7 @@ mod header;
 mod heads;
 mod loader;
 mod peer_copy;
+mod versions;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use self::exclusion::{ExcludedRows, Exclusion};
 pub(crate) use self::follower::OpenTables;
 pub(crate) use self::header::PinnedHeader;
 pub use self::heads::HeadSnapshots;
+pub(crate) use self::versions::VersionBudget;
 use crate::{Blocklist, DroppedBlobIndex, LogEntry, PatchEdit, PatchList, SegmentRef};
 
 /// An entry that changes more segments than this is applied on a blocking thread.
