@@ -165,7 +165,9 @@ impl Group {
         {
             return Some(submission);
         }
-        if let Err(error) = self.draft.apply_entry(&proposal.entry) {
+        let (tables, token_id) = (&writer.context.tables, change.request.token_id);
+        let admission = writer.list_quota.admit_lists(tables, token_id, &proposal.acknowledgment);
+        if let Err(error) = admission.and_then(|()| self.draft.apply_entry(&proposal.entry)) {
             submission.send_outcome(Err(error));
             return None;
         }

@@ -19,6 +19,7 @@ use super::change::Change;
 use super::change::id_lookup::RecentSegments;
 use super::forwarded_rows::ForwardedRows;
 use super::idempotency::fingerprint_keys::FingerprintKeys;
+use super::idempotency::list_quota::ListQuota;
 use super::idempotency::previous_release::PreviousRelease;
 use super::idempotency::request_log::{RequestId, RequestKey};
 use super::placement::PendingSegments;
@@ -69,6 +70,7 @@ pub struct TableWriter {
 pub struct WriterState {
     pub(crate) context: WriterContext,
     pub(super) fingerprint_keys: FingerprintKeys,
+    pub(super) list_quota: ListQuota,
     pub(super) previous_release: PreviousRelease,
     pub(super) forwarded_rows: ForwardedRows,
     pub(super) queues: CommitQueues,
@@ -99,6 +101,7 @@ impl TableWriter {
         context.tables.set_row_source(context.row_source.clone());
         let state = Arc::new(WriterState {
             fingerprint_keys: FingerprintKeys::default(),
+            list_quota: ListQuota::new(),
             previous_release: PreviousRelease::new(context.secret.clone()),
             forwarded_rows: ForwardedRows::new(context.max_forwarded_row_count),
             context,
