@@ -47,11 +47,13 @@ pub enum Consumer {
     Conversions,
     /// The large steps that index or merge the histories of tables.
     HistorySteps,
+    /// The pages of histories and change feeds that are being read.
+    HistoryPages,
 }
 
 impl Consumer {
     /// All consumers.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::SmallReads,
         Self::BulkReads,
         Self::LargeRows,
@@ -66,6 +68,7 @@ impl Consumer {
         Self::Encoders,
         Self::Conversions,
         Self::HistorySteps,
+        Self::HistoryPages,
     ];
 
     /// Returns its name in metrics and errors.
@@ -85,6 +88,7 @@ impl Consumer {
             Self::Encoders => "encoders",
             Self::Conversions => "conversions",
             Self::HistorySteps => "history_steps",
+            Self::HistoryPages => "history_pages",
         }
     }
 
@@ -104,6 +108,7 @@ impl Consumer {
         match self {
             Self::SmallReads => capacity_bytes / 2,
             Self::BulkReads => capacity_bytes / 8 * 5,
+            Self::HistoryPages => capacity_bytes / 4,
             Self::UncommittedIds => usize::MAX,
             Self::JsonRows | Self::JsonBatches => 256 << 20,
             Self::RequestFrames | Self::Encoders | Self::HistorySteps => 512 << 20,

@@ -9,6 +9,7 @@ use pinrank_core::{CommitId, Error, Result, RowId, TableId};
 use super::entry::Key;
 use super::position::{RowPosition, format_position, parse_position};
 use super::query::History;
+use super::selection::{Selection, reserve_page_memory};
 use crate::{TableSelector, Tables};
 
 /// With one group for each, they stay below the 4 MiB that gRPC clients accept by default.
@@ -143,7 +144,8 @@ impl History {
                 self.first_version - 1
             )));
         }
-        let mut rows = self.read_changes(start, (to_version, u32::MAX), row_count + 2).await?;
+        let (last, memory) = ((to_version, u32::MAX), reserve_page_memory(row_count + 2).await);
+        let mut rows = self.read_changes(start, last, None, row_count + 2, &memory).await?;
         rows.retain(|row| row.0 != position);
         let row_count =
             row_count.min(count_listed_ids(rows.iter().map(|((_, id), _)| id.as_ref())));
@@ -170,7 +172,7 @@ impl History {
 
     async fn read_commit_id(&self, version: u64) -> Result<CommitId> {
         let range = Key::Write((version, 0))..=Key::Write((version, u32::MAX));
-        let entries = self.view.read_entries([range], version, 1).await?;
+        let entries = self.view.read_entries([range], version, Selection::of_first_entry()).await?;
         let details = entries.into_iter().find_map(|entry| entry.details);
         Ok(details.map_or(UNKNOWN_COMMIT_ID, |details| details.commit_id))
     }

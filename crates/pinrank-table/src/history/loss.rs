@@ -19,7 +19,7 @@ impl Tables {
         lost_files: &HashSet<FileId>,
     ) -> Result<()> {
         let keys = TableKeys(table_id);
-        for (key, (run, revision)) in self.read_history_view(table_id).await?.runs {
+        for (key, (run, revision)) in &*self.read_history_view(table_id).await?.runs {
             let (lost, kept) =
                 run.list_files().partition::<Vec<_>, _>(|file| lost_files.contains(&file.id));
             if lost.is_empty() {
@@ -27,7 +27,7 @@ impl Tables {
             }
             let mut progress = self.read_history_view(table_id).await?.progress;
             let compares = [
-                Compare::mod_revision(&key, revision),
+                Compare::mod_revision(key, *revision),
                 progress.compare_revision(keys),
                 keys.compare_not_dropped(),
             ];
@@ -37,7 +37,7 @@ impl Tables {
                 operations.extend(self.storage().create_tombstones(&kept));
                 operations.push(Operation::delete(key));
             } else {
-                let mut run = Run::clone(&run);
+                let mut run = Run::clone(run);
                 run.parts.retain(|part| part.get_file().is_none_or(|file| kept.contains(&file)));
                 progress.unrecorded_version = progress.unrecorded_version.max(run.last_version);
                 operations.push(Operation::put(key, encode_record(&run)));

@@ -30,7 +30,7 @@ impl Tables {
     pub(crate) async fn merge_history(&self, table_id: TableId) -> Result<bool> {
         let (keys, view) = (TableKeys(table_id), self.read_history_view(table_id).await?);
         let mut levels = BTreeMap::<u32, Vec<(u64, &String)>>::new();
-        for (key, (run, _)) in &view.runs {
+        for (key, (run, _)) in &*view.runs {
             if run.merge.is_none() && run.entry_count < MAX_INPUT_ENTRY_COUNT {
                 let level = run.entry_count.max(MIN_LEVEL_ENTRY_COUNT).ilog(INPUT_RUN_COUNT as u64);
                 levels.entry(level).or_default().push((run.last_version, key));

@@ -19,6 +19,7 @@ mod query;
 mod record;
 mod row_ids;
 mod run;
+mod selection;
 #[cfg(test)]
 mod tests;
 mod token_names;
@@ -36,8 +37,8 @@ use tokio::sync::Mutex;
 
 pub use self::feed::parse_cursor_version;
 pub(crate) use self::record::{ChangedRows, PatchFileRows, PreparedRecord, WriteRecord};
-use self::run::Run;
 pub use self::token_names::{ISSUED_TOKEN_PREFIX, keep_token_name};
+use self::view::Runs;
 use crate::Tables;
 use crate::commit::MAX_CONFIRMATION_AGE;
 use crate::keys::TableKeys;
@@ -50,8 +51,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) struct Histories {
     /// Serializes this node's indexing of each table.
     indexer_locks: Cache<TableId, Arc<Mutex<()>>>,
-    /// By catalog key and modification revision.
-    runs: Cache<(String, Revision), Arc<Run>>,
+    /// Those of the last view of each table.
+    runs: Cache<TableId, Arc<Mutex<Arc<Runs>>>>,
     /// A token without a name has an empty one. No name changes.
     token_names: Cache<TokenId, String>,
 }

@@ -11,10 +11,12 @@ use pinrank_core::api::{
     ChangeType, HistoryPage, ListHistory, MAX_HISTORY_IDS, MAX_LISTED_IDS, Retention, WriteInfo,
     count_listed_ids,
 };
+use pinrank_core::memory_pool::PoolReservation;
 use pinrank_core::{Error, ErrorCode, Result, RowId, RowIds, SnapshotId, TableId};
 
 use super::entry::{Entry, Key, WritePosition};
 use super::position::{RowPosition, format_position, parse_position};
+use super::selection::{Selection, reserve_page_memory};
 use super::view::HistoryView;
 use crate::commit::COMPACTION_OPERATION;
 use crate::segment::sort_ids;
@@ -202,7 +204,7 @@ impl History {
 
     /// Returns the latest time in `range`, and its version.
     async fn find_latest_time(&self, range: RangeInclusive<Key>) -> Result<Option<(i64, u64)>> {
-        let entries = self.view.read_entries([range], 0, 1).await?;
+        let entries = self.view.read_entries([range], 0, Selection::of_first_entry()).await?;
         Ok(entries.first().and_then(|entry| entry.key.get_time()))
     }
 
@@ -224,39 +226,49 @@ impl History {
         Ok(version)
     }
 
-    /// Returns the first `limit` rows from `start` through write `last`, or all if there are fewer.
+    /// Returns the first rows from `start` through write `last`: all, `limit`, or at least two more than
+    /// one list of IDs may have. With `ids`, it returns only those rows.
     pub async fn read_changes(
         &self,
-        (first, first_id): RowPosition,
+        start: RowPosition,
         last: WritePosition,
+        ids: Option<&RowIds>,
         limit: usize,
+        memory: &PoolReservation,
     ) -> Result<Vec<(RowPosition, ChangeType)>> {
-        let range = Key::select_changes(first, first_id, last);
+        let (first, range) = (start.0, Key::select_changes(start.0, start.1, last));
         // A row has at most two entries.
-        let mut changes = list_changes(self.view.read_entries([range], first.0, 2 * limit).await?);
+        let mut selection = Selection::new(2 * limit, memory);
+        let ranges = match ids {
+            Some(ids) => {
+                selection = selection.convert_rows_from(range.start().clone());
+                ids.iter().map(|id| Key::select_row(id, first, last)).collect()
+            }
+            None => vec![range],
+        };
+        let mut changes = list_changes(self.view.read_entries(ranges, first.0, selection).await?);
         changes.truncate(limit);
         Ok(changes)
     }
 
     async fn read_page(&self, start: RowPosition, ids: Option<RowIds>) -> Result<HistoryPage> {
         let (view, first, last) = (&self.view, start.0, (self.head.version, u32::MAX));
-        let (mut writes, mut changes);
+        let (limit, memory) = (MAX_LISTED_IDS + 1, reserve_page_memory(MAX_LISTED_IDS + 1).await);
+        let write_selection = Selection::new(MAX_PAGE_WRITE_COUNT + 1, &memory);
+        let (mut writes, changes);
         if let Some(ids) = ids {
-            let ranges = Vec::from_iter(ids.iter().map(|id| Key::select_row(id, first, last)));
-            changes = list_changes(view.read_entries(ranges, first.0, usize::MAX).await?);
-            changes.retain(|(position, _)| *position >= start);
+            changes = self.read_changes(start, last, Some(&ids), limit, &memory).await?;
             let keys =
                 BTreeSet::from_iter(changes.iter().map(|((write, _), _)| Key::Write(*write)));
             let ranges = Vec::from_iter(
                 keys.into_iter().take(MAX_PAGE_WRITE_COUNT + 1).map(|key| key.clone()..=key),
             );
-            writes = list_writes(view.read_entries(ranges, first.0, usize::MAX).await?);
+            writes = list_writes(view.read_entries(ranges, first.0, write_selection).await?);
         } else {
             let range = Key::Write(first)..=Key::Write(last);
-            writes =
-                list_writes(view.read_entries([range], first.0, MAX_PAGE_WRITE_COUNT + 1).await?);
+            writes = list_writes(view.read_entries([range], first.0, write_selection).await?);
             let last = writes.get(MAX_PAGE_WRITE_COUNT - 1).map_or(last, get_position);
-            changes = self.read_changes(start, last, MAX_LISTED_IDS + 1).await?;
+            changes = self.read_changes(start, last, None, limit, &memory).await?;
         }
         let next_write =
             writes.get(MAX_PAGE_WRITE_COUNT).map(|write| (get_position(write), RowId::MIN));
@@ -305,15 +317,12 @@ fn list_writes(entries: Vec<Entry>) -> Vec<WriteInfo> {
     entries.into_iter().filter_map(describe_write).collect()
 }
 
-/// Returns the rows of `entries` in commit order. One that a write deletes and inserts is updated.
+/// Returns the rows of the ascending `entries`. One that a write deletes and inserts is updated.
 fn list_changes(entries: Vec<Entry>) -> Vec<(RowPosition, ChangeType)> {
     let mut changes = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry.key {
-        Key::Change(write, id, change_type) | Key::Row(id, write, change_type) => {
-            Some(((write, id), change_type))
-        }
+        Key::Change(write, id, change_type) => Some(((write, id), change_type)),
         _ => None,
     }));
-    changes.sort();
     changes.dedup_by(|later, earlier| {
         let is_same_row = later.0 == earlier.0;
         if is_same_row {

@@ -18,13 +18,13 @@ use crate::backup::FileRenaming;
 use crate::log::PayloadUpload;
 
 /// About 8 KiB, which is what the lookup of one ID reads from each run.
-const BLOCK_ENTRY_COUNT: usize = 1024;
+pub(super) const BLOCK_ENTRY_COUNT: usize = 1024;
 /// A part of at most this size is stored in the catalog.
 const MAX_INLINE_PART_BYTES: usize = if cfg!(test) { 4 << 10 } else { 32 << 10 };
 const BLOCKS_PER_READ: usize = 16;
 const CONCURRENT_READ_COUNT: usize = 4;
 /// A decoded block is many times larger than a stored one, so only stored blocks are read ahead.
-const BLOCKS_PER_BATCH: usize = 4;
+pub(super) const BLOCKS_PER_BATCH: usize = 4;
 
 /// Ascending batches of entries. None is empty.
 pub(super) type EntryStream = BoxStream<'static, Result<Vec<Entry>>>;
@@ -51,7 +51,7 @@ pub(super) struct MergeState {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Part {
-    first_key: Key,
+    pub first_key: Key,
     /// The list of each block's first key and extent.
     index: Extent,
     contents: Contents,
@@ -64,9 +64,9 @@ enum Contents {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Extent {
+pub(super) struct Extent {
     offset: u32,
-    length: u32,
+    pub length: u32,
     checksum: u32,
 }
 
@@ -75,16 +75,19 @@ impl Run {
         self.parts.iter().filter_map(Part::get_file)
     }
 
+    /// Lists the parts that can have an entry in `ranges`.
+    pub fn list_parts(&self, ranges: &[RangeInclusive<Key>]) -> Vec<Part> {
+        select_overlapping(&self.parts, |part| &part.first_key, ranges)
+    }
+
     /// Streams the entries in `ranges`. It reads only the blocks that can have one.
     pub fn read_entries(&self, storage: &Storage, ranges: &KeyRanges) -> EntryStream {
-        let parts = select_overlapping(&self.parts, |part| &part.first_key, ranges);
+        let parts = self.list_parts(ranges);
         let (index_storage, index_ranges) = (storage.clone(), ranges.clone());
         let reads = stream::iter(parts).map(move |part| {
             let (storage, ranges) = (index_storage.clone(), index_ranges.clone());
             async move {
-                let index = part.read_extents(&storage, &[part.index]).await?.remove(0);
-                let index: Vec<(Key, Extent)> = decompress_record(&index)?;
-                let blocks = select_overlapping(&index, |block| &block.0, &ranges);
+                let blocks = part.list_blocks(&storage, &ranges).await?;
                 let extents = blocks.chunks(BLOCKS_PER_READ).map(|blocks| {
                     Ok::<_, Error>((
                         part.clone(),
@@ -132,7 +135,18 @@ impl Part {
         }
     }
 
-    async fn read_extents(&self, storage: &Storage, extents: &[Extent]) -> Result<Vec<Bytes>> {
+    /// Lists the first key and the extent of each block that can have an entry in `ranges`.
+    pub async fn list_blocks(
+        &self,
+        storage: &Storage,
+        ranges: &[RangeInclusive<Key>],
+    ) -> Result<Vec<(Key, Extent)>> {
+        let index = self.read_extents(storage, &[self.index]).await?.remove(0);
+        let index: Vec<(Key, Extent)> = decompress_record(&index)?;
+        Ok(select_overlapping(&index, |block| &block.0, ranges))
+    }
+
+    pub async fn read_extents(&self, storage: &Storage, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let file = match &self.contents {
             Contents::File(file) => file,
             Contents::Inline(bytes) => {
@@ -152,7 +166,11 @@ impl Part {
     }
 }
 
-fn decode_blocks(blocks: &[Bytes], ranges: &[RangeInclusive<Key>]) -> Result<Vec<Entry>> {
+/// Returns the entries of `blocks` that are in `ranges`.
+pub(super) fn decode_blocks(
+    blocks: &[Bytes],
+    ranges: &[RangeInclusive<Key>],
+) -> Result<Vec<Entry>> {
     let mut entries = Vec::new();
     for block in blocks {
         let is_selected = |entry: &Entry| {

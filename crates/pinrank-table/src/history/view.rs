@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_catalog::{KeyRange, KeyValue, Operation, RangeQuery, Revision, Transaction};
 use pinrank_core::{Error, FileRef, Result, TableId};
 use pinrank_storage::Storage;
@@ -13,15 +12,20 @@ use pinrank_storage::Storage;
 use super::entry::{Entry, Key};
 use super::indexer::Progress;
 use super::record::CommitRecord;
-use super::run::{KeyRanges, Run, merge_streams};
+use super::run::{KeyRanges, Run};
+use super::selection::Selection;
 use crate::Tables;
 use crate::keys::TableKeys;
+
+const CONCURRENT_LOAD_COUNT: usize = 32;
+
+/// The complete runs and the merges by catalog key, each with its modification revision.
+pub(super) type Runs = BTreeMap<String, (Arc<Run>, Revision)>;
 
 pub(super) struct HistoryView {
     storage: Storage,
     pub progress: Progress,
-    /// The complete runs and the merges by catalog key, each with its modification revision.
-    pub runs: BTreeMap<String, (Arc<Run>, Revision)>,
+    pub runs: Arc<Runs>,
 }
 
 impl HistoryView {
@@ -30,28 +34,18 @@ impl HistoryView {
         self.runs.keys().any(|key| !later.runs.contains_key(key))
     }
 
-    /// Reads at least the first `limit` entries in `ranges`, or all if there are fewer. It may omit
-    /// those of versions before `first_version`.
+    /// Reads the entries in `ranges` that `selection` keeps. It may omit those of versions before
+    /// `first_version`.
     pub async fn read_entries(
         &self,
         ranges: impl IntoIterator<Item = RangeInclusive<Key>>,
         first_version: u64,
-        limit: usize,
+        selection: Selection,
     ) -> Result<Vec<Entry>> {
         let ranges = KeyRanges::from_iter(ranges.into_iter().filter(|range| !range.is_empty()));
-        let mut streams = Vec::new();
-        for (run, _) in self.runs.values() {
-            if run.merge.is_none() && run.last_version >= first_version {
-                streams.push(run.read_entries(&self.storage, &ranges));
-            }
-        }
-        let (mut batches, mut entries) = (merge_streams(streams), Vec::new());
-        while entries.len() < limit
-            && let Some(mut batch) = batches.try_next().await?
-        {
-            entries.append(&mut batch);
-        }
-        Ok(entries)
+        let runs = self.runs.values().map(|(run, _)| &**run);
+        let runs = runs.filter(|run| run.merge.is_none() && run.last_version >= first_version);
+        selection.read_runs(&self.storage, runs.collect(), ranges).await
     }
 }
 
@@ -62,32 +56,38 @@ impl Tables {
         let listing = RangeQuery::new(KeyRange::prefix(keys.run_prefix())).with_keys_only();
         let reads = [Operation::get(keys.progress_key()), Operation::Get(listing)];
         let result = self.catalog().transact(Transaction::new([], reads)).await?;
-        let runs = result.reads[1].entries.iter().map(|entry| async {
-            let run = self.load_run(entry, result.revision).await?;
-            Ok::<_, Error>((entry.key.clone(), (run, entry.mod_revision)))
-        });
+        // Concurrent readers share one copy of each run, and the cache keeps none that was replaced.
+        let cache = self.inner.histories.runs.get_with(table_id, Arc::default);
+        let (mut cached, listing) = (cache.lock().await, &result.reads[1].entries);
+        let find_run = |listed: &KeyValue| {
+            let (run, revision) = cached.get(&listed.key)?;
+            (*revision == listed.mod_revision).then(|| run.clone())
+        };
+        if cached.len() != listing.len() || listing.iter().any(|listed| find_run(listed).is_none())
+        {
+            let loads = Vec::from_iter(listing.iter().map(|listed| async {
+                let run = match find_run(listed) {
+                    Some(run) => run,
+                    None => self.load_run(listed, result.revision).await?,
+                };
+                Ok::<_, Error>((listed.key.clone(), (run, listed.mod_revision)))
+            }));
+            let runs = stream::iter(loads).buffer_unordered(CONCURRENT_LOAD_COUNT).try_collect();
+            *cached = Arc::new(runs.await?);
+        }
         Ok(HistoryView {
             storage: self.storage().clone(),
             progress: Progress::decode(result.get_entry(0))?,
-            runs: try_join_all(Vec::from_iter(runs)).await?.into_iter().collect(),
+            runs: cached.clone(),
         })
     }
 
     async fn load_run(&self, listed: &KeyValue, revision: Revision) -> Result<Arc<Run>> {
-        let (cache, cache_key) =
-            (&self.inner.histories.runs, (listed.key.clone(), listed.mod_revision));
-        if let Some(run) = cache.get(&cache_key) {
-            return Ok(run);
-        }
         let query = RangeQuery::new(KeyRange::key(&listed.key)).with_revision(revision);
         let entry = self.catalog().read_range(query).await?.entries.pop().ok_or_else(|| {
             Error::unavailable(format!("catalog key '{}' is listed but absent", listed.key))
         })?;
-        let run: Arc<Run> = Arc::new(entry.decode_record()?);
-        if run.merge.is_none() {
-            cache.insert(cache_key, run.clone());
-        }
-        Ok(run)
+        entry.decode_record().map(Arc::new)
     }
 
     /// Lists the files of a table's history. A file never passes from a record to a run.
