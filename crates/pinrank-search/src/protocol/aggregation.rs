@@ -11,8 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Operation;
 
-/// The limit on the sort keys of a result.
+/// The limit on the compared values of a result.
 pub const MAX_KEY_BYTES: usize = 64 << 20;
+/// A sort key pads each string by up to half of this, and adds a byte to each of its blocks.
+const KEY_PADDING_BYTES: usize = 80;
+const KEY_BLOCK_BYTES: usize = 32;
 
 /// Requests a summary of the live rows that match `filter`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +23,9 @@ pub const MAX_KEY_BYTES: usize = 64 << 20;
 pub struct AggregateRows {
     pub filter: Option<Arc<str>>,
     pub aggregation: Aggregation,
+    /// A larger output is replaced by its size. Release 0.3.0 refuses this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_reply_bytes: Option<usize>,
 }
 
 /// What [`AggregateRows`] returns.
@@ -67,8 +73,24 @@ pub struct KeyedRow {
 }
 
 impl Aggregate {
-    pub fn encode(&self) -> Result<Bytes> {
-        postcard::to_stdvec(self).map(Bytes::from).map_err(Error::internal)
+    /// Returns the summary. If that exceeds `max_bytes`, returns an empty one followed by its size.
+    pub fn encode(&self, max_bytes: Option<usize>) -> Result<Bytes> {
+        let byte_count = postcard::experimental::serialized_size(self).map_err(Error::internal)?;
+        let bytes = match max_bytes.is_some_and(|max_bytes| byte_count > max_bytes) {
+            true => postcard::to_stdvec(&(Self::default(), byte_count)),
+            false => postcard::to_extend(self, Vec::with_capacity(byte_count)),
+        };
+        bytes.map(Bytes::from).map_err(Error::internal)
+    }
+
+    /// Returns the number of rows in `bytes`, or else the size of the summary that they replace.
+    pub fn decode_header(bytes: &[u8]) -> Result<Result<usize, usize>> {
+        let ((_, row_count), remainder): ((u64, usize), _) =
+            postcard::take_from_bytes(bytes).map_err(Error::internal)?;
+        if row_count > 0 || remainder.is_empty() {
+            return Ok(Ok(row_count));
+        }
+        postcard::from_bytes(remainder).map(Err).map_err(Error::internal)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
@@ -85,14 +107,18 @@ impl Aggregate {
 }
 
 impl Aggregation {
-    /// Sorts `rows`, and leaves those that belong in a summary. It fails if they exceed a limit.
+    /// Sorts `rows`, and leaves those that belong in a summary. A count fails if they exceed a limit.
+    ///
+    /// An order ends with the row that exceeds [`MAX_KEY_BYTES`], because rows of other segments may
+    /// displace it. A result that needs a later row has all of these, and so fails [`Self::check_keys`].
     pub fn reduce_rows(&self, rows: &mut Vec<KeyedRow>) -> Result<()> {
         // The stable sort merges sorted runs in linear time.
         rows.sort();
-        let field = match *self {
+        match *self {
             Self::Sort { limit, .. } => {
                 rows.truncate(limit as usize);
-                "order_by"
+                rows.truncate(count_rows_within_limit(rows) + 1);
+                Ok(())
             }
             Self::Count { .. } => {
                 rows.dedup_by(|row, first| {
@@ -106,10 +132,15 @@ impl Aggregation {
                          select fewer with where"
                     )));
                 }
-                "count_by"
+                self.check_keys(rows)
             }
-        };
-        if rows.iter().map(|row| row.sort_key.len()).sum::<usize>() > MAX_KEY_BYTES {
+        }
+    }
+
+    /// Refuses a result whose `rows` exceed [`MAX_KEY_BYTES`].
+    pub fn check_keys(&self, rows: &[KeyedRow]) -> Result<()> {
+        if count_rows_within_limit(rows) < rows.len() {
+            let field = if matches!(self, Self::Sort { .. }) { "order_by" } else { "count_by" };
             return Err(Error::invalid_argument(format!(
                 "{field}: the compared values of the result exceed the limit of {MAX_KEY_BYTES} \
                  bytes; select fewer rows"
@@ -130,4 +161,15 @@ impl Aggregation {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns how many of the first `rows` have values of at most [`MAX_KEY_BYTES`].
+fn count_rows_within_limit(rows: &[KeyedRow]) -> usize {
+    let mut byte_count = 0;
+    let is_within_limit = |row: &&KeyedRow| {
+        let unpadded_bytes = row.sort_key.len().saturating_sub(KEY_PADDING_BYTES);
+        byte_count += unpadded_bytes * KEY_BLOCK_BYTES / (KEY_BLOCK_BYTES + 1);
+        byte_count <= MAX_KEY_BYTES
+    };
+    rows.iter().take_while(is_within_limit).count()
 }

@@ -47,7 +47,7 @@ pub use self::rank::is_interactive_size;
 pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
 use self::spread::SpreadRecord;
-pub use self::threshold::FIRST_THRESHOLD_K;
+pub use self::threshold::{FIRST_THRESHOLD_K, get_max_step_row_count};
 use self::traffic_class::TrafficClass;
 pub use crate::Priority;
 use crate::SearchConfig;

@@ -3,7 +3,9 @@
 use itertools::Itertools;
 use pinrank_core::api::{MAX_K, MAX_RESULT_ROWS};
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{Error, Result};
+use pinrank_core::memory_pool::MemoryPool;
+use pinrank_core::{Error, IdType, MAX_ID_BYTES, Result};
+use pinrank_table::{RowAddress, Snapshot};
 
 use super::{RankRequest, Ranking, SearchCluster};
 
@@ -11,73 +13,132 @@ use super::{RankRequest, Ranking, SearchCluster};
 pub const FIRST_THRESHOLD_K: usize = 256;
 /// A query that fills its `k` is ranked again with the next. Filling the last exceeds the limit.
 const THRESHOLD_KS: [usize; 3] = [FIRST_THRESHOLD_K, 16_384, MAX_K + 1];
-/// The most rows that one ranking may return, unless it has one query.
+const MIN_STEP_ROW_COUNT: usize = 1 << 15;
 const MAX_STEP_ROW_COUNT: usize = 1 << 20;
+/// With the longest string IDs, a step takes at most this fraction of the memory pool.
+const STEP_POOL_DIVISOR: usize = 16;
+/// The replies of a step, and the ranking that is merged from them.
+const STEP_COPY_COUNT: usize = 2;
+/// A row without its ID.
+const ROW_BYTES: usize = size_of::<f64>() + size_of::<RowAddress>();
+const MAX_STRING_ID_BYTES: usize = MAX_ID_BYTES + size_of::<i32>();
+/// The offsets of a list of strings have 32 bits.
+const MAX_RESULT_ID_BYTES: usize = i32::MAX as usize;
+
+/// Returns the most rows that one ranking on `snapshot` should return, unless it has one query. The size
+/// of string IDs is known only afterwards.
+pub fn get_max_step_row_count(snapshot: &Snapshot) -> usize {
+    if snapshot.schema.id_type() != IdType::String {
+        return MAX_STEP_ROW_COUNT;
+    }
+    let byte_count = MemoryPool::get_global().get_capacity() / STEP_POOL_DIVISOR;
+    (byte_count / STEP_COPY_COUNT / MAX_STRING_ID_BYTES)
+        .clamp(MIN_STEP_ROW_COUNT, MAX_STEP_ROW_COUNT)
+}
+
+impl Ranking {
+    /// Returns the size of the scores, IDs and addresses.
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&self.scores[..]) + self.ids.count_bytes() + size_of_val(&self.addresses[..])
+    }
+}
 
 impl SearchCluster {
-    /// Like [`Self::rank`], but returns every row that reaches `min_score`, whatever `k` is. It refuses a
-    /// result beyond the limits of a search. `reserve_rows` is called with the most rows that it holds
-    /// during the next step, and may refuse them.
-    pub async fn rank_all_rows(
+    /// Like [`Self::rank`] with `k`, in steps of bounded size. Without `k`, it returns every row that
+    /// reaches `min_score`, and refuses a result beyond the limits of a search. `reserve_memory` is called
+    /// with the bytes that it holds during the next step, and may refuse them.
+    pub async fn rank_in_steps(
         &self,
         mut request: RankRequest,
-        reserve_rows: impl Fn(usize) -> Result<()>,
+        k: Option<usize>,
+        reserve_memory: impl Fn(usize) -> Result<()>,
     ) -> Result<Ranking> {
-        let (vectors, table_row_count) =
-            (std::mem::take(&mut request.vectors), request.snapshot.summary.row_count);
-        let mut complete = Vec::with_capacity(vectors.len());
+        let (vectors, snapshot) = (std::mem::take(&mut request.vectors), &request.snapshot);
+        let (max_step_row_count, mut id_bytes) =
+            (get_max_step_row_count(snapshot), self.estimate_id_bytes(snapshot));
+        let has_string_ids = snapshot.schema.id_type() == IdType::String;
+        let (mut complete, mut complete_bytes, mut complete_id_bytes) = (Vec::new(), 0, 0);
         // A lower bound on the rows of each query.
         let mut row_counts = vec![0; vectors.len()];
         let mut pending = Vec::from_iter(0..vectors.len());
-        for k in THRESHOLD_KS {
-            for queries in std::mem::take(&mut pending).chunks((MAX_STEP_ROW_COUNT / k).max(1)) {
-                reserve_rows(
-                    row_counts.iter().sum::<usize>()
-                        + queries.len() * k.min(table_row_count as usize),
-                )?;
+        for step_k in k.map_or(THRESHOLD_KS.to_vec(), |k| vec![k]) {
+            let is_incomplete = |&count: &u64| k.is_none() && count == step_k as u64;
+            let query_row_count = step_k.min(snapshot.summary.row_count as usize).max(1);
+            let step_length = (max_step_row_count / query_row_count).max(1);
+            for queries in std::mem::take(&mut pending).chunks(step_length) {
+                // Only the rows of one query beyond the step's limit rely on an estimate.
+                let row_count = queries.len() * query_row_count;
+                let margin_bytes = usize::from(has_string_ids)
+                    * row_count.min(max_step_row_count)
+                    * MAX_STRING_ID_BYTES.saturating_sub(id_bytes);
+                let step_bytes = row_count * (ROW_BYTES + id_bytes) + margin_bytes;
+                reserve_memory(complete_bytes + STEP_COPY_COUNT * step_bytes)?;
                 let step_vectors = queries.iter().map(|&query| vectors[query].clone()).collect();
-                let ranking =
-                    self.rank(RankRequest { vectors: step_vectors, k, ..request.clone() }).await?;
-                if queries.len() == vectors.len() && !ranking.row_counts.contains(&(k as u64)) {
+                let step = RankRequest { vectors: step_vectors, k: step_k, ..request.clone() };
+                let ranking = self.rank(step).await?;
+                if queries.len() == vectors.len() && !ranking.row_counts.iter().any(is_incomplete) {
                     return Ok(ranking);
                 }
-                let mut start = 0;
-                for (&query, &count) in queries.iter().zip(&ranking.row_counts) {
-                    let count = count as usize;
-                    row_counts[query] = count;
-                    if count == k {
-                        pending.push(query);
-                    } else {
-                        complete.push((query, copy_query_rows(&ranking, &request, start, count)));
-                    }
-                    start += count;
+                id_bytes = id_bytes.max(ranking.ids.count_bytes() / ranking.ids.len().max(1));
+                let mut complete_queries = Vec::new();
+                for (&query, count) in queries.iter().zip(&ranking.row_counts) {
+                    row_counts[query] = *count as usize;
+                    pending.extend(is_incomplete(count).then_some(query));
+                    complete_queries.push((!is_incomplete(count)).then_some(query));
                 }
                 check_row_counts(&row_counts)?;
+                let needs_addresses = !request.columns.is_empty();
+                let copy_rows =
+                    move || Ok(copy_queries(&ranking, complete_queries, needs_addresses));
+                for (query, ranking) in run_bulk_computation(true, copy_rows).await? {
+                    complete_bytes += ranking.count_bytes();
+                    complete_id_bytes += ranking.ids.count_bytes();
+                    complete.push((query, ranking));
+                }
+                check_id_bytes(complete_id_bytes)?;
             }
         }
-        reserve_rows(2 * row_counts.iter().sum::<usize>())?;
+        reserve_memory(2 * complete_bytes)?;
         complete.sort_unstable_by_key(|&(query, _)| query);
         let rankings = complete.into_iter().map(|(_, ranking)| ranking).collect_vec();
         run_bulk_computation(true, move || Ok(Ranking::concat(&rankings))).await
     }
 }
 
-/// Returns the ranking of the one query that has `count` rows from `start` on.
-fn copy_query_rows(
+/// Returns a separate ranking for each query of `ranking` whose element of `queries` is set. A slice
+/// would keep the rows of the others allocated.
+fn copy_queries(
     ranking: &Ranking,
-    request: &RankRequest,
-    start: usize,
-    count: usize,
-) -> Ranking {
-    let addresses =
-        if request.columns.is_empty() { &[] } else { &ranking.addresses[start..][..count] };
-    Ranking {
-        row_counts: vec![count as u64],
-        scores: ranking.scores.slice(start, count),
-        ids: ranking.ids.slice(start..start + count),
-        addresses: addresses.to_vec(),
-        rows: None,
+    queries: Vec<Option<usize>>,
+    needs_addresses: bool,
+) -> Vec<(usize, Ranking)> {
+    let mut end = 0;
+    let copy_query = |(query, &count): (Option<usize>, &u64)| {
+        let range = end..end + count as usize;
+        end = range.end;
+        query.map(|query| {
+            let addresses = if needs_addresses { &ranking.addresses[range.clone()] } else { &[] };
+            let copy = Ranking {
+                row_counts: vec![count],
+                scores: ranking.scores[range.clone()].to_vec().into(),
+                ids: ranking.ids.take(range),
+                addresses: addresses.to_vec(),
+                rows: None,
+            };
+            (query, copy)
+        })
+    };
+    queries.into_iter().zip(&ranking.row_counts).filter_map(copy_query).collect()
+}
+
+fn check_id_bytes(byte_count: usize) -> Result<()> {
+    if byte_count <= MAX_RESULT_ID_BYTES {
+        return Ok(());
     }
+    Err(Error::invalid_argument(format!(
+        "the IDs of the rows that reach min_score exceed the limit of {MAX_RESULT_ID_BYTES} bytes; \
+         raise it, or send fewer vectors"
+    )))
 }
 
 fn check_row_counts(row_counts: &[usize]) -> Result<()> {

@@ -12,15 +12,18 @@ use pinrank_core::api::{
     CURSOR_COLUMN, ChangeGroup, ChangePage, ChangeType, ListChanges, ReadChanges, ReadRequest,
 };
 use pinrank_core::decoded_size::count_null_row_bits;
-use pinrank_core::{Error, IdType, Result, RowIds};
+use pinrank_core::{Error, ErrorCode, IdType, Result, RowIds};
 use pinrank_rpc::Caller;
-use pinrank_table::{SnapshotSelector, TableSelector, parse_cursor_version};
+use pinrank_table::{RowSource, SnapshotSelector, TableSelector, parse_cursor_version};
 
-use super::{Coordinator, Reservation};
+use super::read::{STREAM_BATCH_BYTES, StreamMemory};
+use super::{Coordinator, Reservation, count_batch_bytes};
 
 /// The number of columns before the ID. The last of them is the cursor.
 const FEED_COLUMN_COUNT: usize = 3;
-const MAX_NULL_BATCH_BYTES: u64 = 2 << 20;
+const MAX_NULL_BATCH_BYTES: usize = 2 << 20;
+/// The nulls that fit in a message beside the largest batch of values.
+const MIN_NULL_BATCH_BYTES: usize = 256 << 10;
 /// Covers one page of IDs, and one batch of nulls.
 const FEED_BYTES: usize = 4 << 20;
 
@@ -34,7 +37,10 @@ pub(crate) struct ChangeFeed {
     /// Has the table's ID and the last version.
     request: Arc<ReadChanges>,
     pub schema: SchemaRef,
+    /// Also covers the read of values that is in progress.
     pub reservation: Reservation,
+    /// What it covers beside that read.
+    own_bytes: usize,
 }
 
 impl Coordinator {
@@ -64,7 +70,10 @@ impl Coordinator {
             self.check_replaced_columns(&request, &schema).await?;
         }
         let (coordinator, caller, request) = (self.clone(), caller.clone(), Arc::new(request));
-        Ok((ChangeFeed { coordinator, caller, request, schema, reservation }, page))
+        let row_bytes = count_null_row_bytes(schema.fields().iter());
+        let own_bytes = FEED_BYTES + row_bytes.saturating_sub(MAX_NULL_BATCH_BYTES);
+        reservation.grow_to(own_bytes)?;
+        Ok((ChangeFeed { coordinator, caller, request, schema, reservation, own_bytes }, page))
     }
 
     /// Returns the commit ID of the feed's last version, unless that version has expired.
@@ -194,26 +203,78 @@ impl ChangeFeed {
             exclude_takedowns: true,
             ..ReadRequest::default()
         };
-        let (rows, memory) = self.coordinator.open_stream(&self.caller, request, true).await?;
+        let memory = StreamMemory::new(self.reservation.clone(), self.own_bytes);
+        let opening = self.coordinator.open_stream_in(memory, &self.caller, request, true);
+        let (rows, memory) = match opening.await {
+            Ok(stream) => stream,
+            Err(error) => return Err(self.explain_read_error(error, &group).await),
+        };
         let batches =
             stream::try_unfold(Some((self, rows, memory, group, 0)), |state| async move {
                 let Some((feed, mut rows, memory, mut unread, row_count)) = state else {
                     return Ok(None);
                 };
                 memory.release_rows(row_count);
-                let Some(batch) = rows.try_next().await? else {
-                    return Ok(Some((feed.stream_null_rows(&[unread]), None)));
+                let batch = match rows.try_next().await {
+                    Ok(Some(batch)) => batch,
+                    Ok(None) => return Ok(Some((feed.stream_null_rows(&[unread]), None))),
+                    Err(error) => return Err(feed.explain_read_error(error, &unread).await),
                 };
-                let output = feed.insert_null_rows(&batch, &mut unread);
+                let output = feed.insert_null_rows(&batch, &mut unread)?;
                 let row_count = row_count + batch.num_rows() as u64;
                 Ok::<_, Error>(Some((output, Some((feed, rows, memory, unread, row_count)))))
             });
         Ok(batches.try_flatten().boxed())
     }
 
+    /// The owner of a referenced object may replace or delete it once its row has changed. The values of
+    /// `unread` are then gone, like those of an expired version.
+    async fn explain_read_error(&self, error: Error, unread: &ChangeGroup) -> Error {
+        if error.code != ErrorCode::DataCorrupted
+            || !Box::pin(self.has_replaced_reference(unread)).await.unwrap_or(false)
+        {
+            return error;
+        }
+        Error::snapshot_expired(format!(
+            "the referenced objects of version {} are unreadable, and its rows have changed since; copy \
+             the table again, or omit the column: {}",
+            unread.version, error.message
+        ))
+    }
+
+    /// Returns whether the feed has a reference column, and a row of `group` is no longer in its place.
+    async fn has_replaced_reference(&self, group: &ChangeGroup) -> Result<bool> {
+        let Coordinator { context, search, .. } = &*self.coordinator;
+        let table = TableSelector { name: &self.request.table, table_id: self.request.table_id };
+        let selector = SnapshotSelector::Version(group.version);
+        let pin = context.tables.pin_selected_table(table, selector).await?;
+        let schema = &pin.snapshot().schema;
+        let is_reference = |field: &FieldRef| {
+            schema.find_column(field.name()).is_ok_and(|index| schema.is_reference_column(index))
+        };
+        if !self.schema.fields()[FEED_COLUMN_COUNT..].iter().any(is_reference) {
+            return Ok(false);
+        }
+        let latest = context.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let rows = search.find_ids(pin.snapshot(), &[], &group.ids).await?;
+        Ok(rows.iter().any(|(_, address)| {
+            let entry = latest.snapshot().find_segment(address.segment);
+            entry.is_none_or(|entry| entry.deleted.contains(address.position))
+        }))
+    }
+
     /// Streams `values` with a row of nulls for each ID of `unread` that they skip, and removes those
     /// IDs. So the order of the rows does not depend on the bars, and a client can resume by count.
-    fn insert_null_rows(&self, values: &RecordBatch, unread: &mut ChangeGroup) -> BatchStream {
+    fn insert_null_rows(
+        &self,
+        values: &RecordBatch,
+        unread: &mut ChangeGroup,
+    ) -> Result<BatchStream> {
+        let added_fields = (self.schema.fields().iter())
+            .filter(|field| values.column_by_name(field.name()).is_none());
+        let max_null_bytes = (STREAM_BATCH_BYTES.saturating_sub(count_batch_bytes(values)?))
+            .clamp(MIN_NULL_BATCH_BYTES, MAX_NULL_BATCH_BYTES);
+        let max_row_count = max_null_bytes.div_ceil(count_null_row_bytes(added_fields));
         let (ids, mut parts) = (RowIds::from_array(values.column(0)), Vec::new());
         let mut row_index = 0;
         while let Some(first_id) = ids.get(row_index) {
@@ -222,15 +283,19 @@ impl ChangeFeed {
                 (unread.ids.slice(..skipped_count), unread.ids.slice(skipped_count..));
             parts.push(self.stream_null_rows(&[ChangeGroup { ids: skipped, ..*unread }]));
             let row_count = (ids.slice(row_index..).iter().zip(next_ids.iter()))
+                .take(max_row_count)
                 .take_while(|(left, right)| left == right)
                 .count();
             assert!(row_count > 0, "a lookup returns rows in the order of its IDs");
-            let changes = vec![(unread.version, unread.change_type); row_count];
+            let (feed, change) = (self.clone(), (unread.version, unread.change_type));
             let (ids, values) = (next_ids.slice(..row_count), values.slice(row_index, row_count));
-            parts.push(stream::iter([self.create_batch(&changes, &ids, Some(&values))]).boxed());
+            // The nulls are allocated only when the consumer is ready for them.
+            let batch =
+                async move { feed.create_batch(&vec![change; row_count], &ids, Some(&values)) };
+            parts.push(stream::once(batch).boxed());
             (row_index, unread.ids) = (row_index + row_count, next_ids.slice(row_count..));
         }
-        stream::iter(parts).flatten().boxed()
+        Ok(stream::iter(parts).flatten().boxed())
     }
 
     fn stream_null_rows(&self, groups: &[ChangeGroup]) -> BatchStream {
@@ -238,8 +303,8 @@ impl ChangeFeed {
             |group: &ChangeGroup| repeat_n((group.version, group.change_type), group.ids.len());
         let changes = Vec::from_iter(groups.iter().flat_map(list_changes));
         let ids = RowIds::concat(groups.iter().map(|group| &group.ids));
-        let row_bytes = count_null_row_bits(self.schema.fields().iter()).div_ceil(8);
-        let (row_count, feed) = (MAX_NULL_BATCH_BYTES.div_ceil(row_bytes) as usize, self.clone());
+        let row_bytes = count_null_row_bytes(self.schema.fields().iter());
+        let (row_count, feed) = (MAX_NULL_BATCH_BYTES.div_ceil(row_bytes), self.clone());
         stream::iter(changes)
             .chunks(row_count)
             .zip(stream::iter(Vec::from_iter(ids.chunks(row_count))))
@@ -272,6 +337,10 @@ impl ChangeFeed {
         }
         Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
     }
+}
+
+fn count_null_row_bytes<'a>(fields: impl Iterator<Item = &'a FieldRef>) -> usize {
+    count_null_row_bits(fields).div_ceil(8) as usize
 }
 
 fn create_type_error(field: &Field, version: u64) -> Error {

@@ -38,10 +38,11 @@ pub(super) async fn read_changes(
 
     // All rows are read before the status is sent, so that a gap is an error and no short page.
     let reservation = api.coordinator.reserve_memory(caller.token_id, 0)?;
+    let row_count: usize = page.changes.iter().map(|group| group.ids.len()).sum();
     let (mut batches, mut rows, mut page_bytes) = (feed.stream_page(page), PageRows::default(), 0);
     while let Some(batch) = batches.try_next().await? {
         page_bytes += count_batch_bytes(&batch)?;
-        if page_bytes > MAX_PAGE_BYTES {
+        if page_bytes > MAX_PAGE_BYTES && row_count > 1 {
             let message =
                 format!("the page exceeds {MAX_PAGE_BYTES} bytes; set a lower page_row_count");
             return Err(Error::invalid_argument(message).into());

@@ -49,7 +49,7 @@ impl SearchService {
             output
                 .into_iter()
                 .try_for_each(|item| total.merge(item, &part.operation.aggregation))?;
-            total.encode()
+            total.encode(part.operation.max_reply_bytes)
         };
         Ok(PartOutput { digest, output: run_computation(is_expensive, encode).await? })
     }
@@ -57,7 +57,7 @@ impl SearchService {
     async fn aggregate_segments(
         &self,
         loaded: Arc<PartSegments>,
-        AggregateRows { filter, aggregation }: &AggregateRows,
+        AggregateRows { filter, aggregation, .. }: &AggregateRows,
     ) -> Result<Aggregate> {
         let schema = &loaded.snapshot.schema;
         let order = match aggregation {
@@ -110,8 +110,9 @@ impl SearchService {
                         .map(move |position| (offset, position as usize))
                 });
                 let Aggregator { loaded, order, .. } = &*shared;
-                let (index, position) =
-                    shared.collect_rows(sample.map(|row| (row, 1)))?[limit as usize - 1].address;
+                // A summary with fewer than `limit` rows is at the limit of bytes, which bounds it too.
+                let rows = shared.collect_rows(sample.map(|row| (row, 1)))?;
+                let (index, position) = rows.last().expect("the sample has rows").address;
                 let offset = loaded.indexes.iter().position(|&other| other == index);
                 let row = (offset.expect("the row is from the part"), position as usize);
                 order.create_bound(&loaded.gather_rows(&[row], order.columns())?)

@@ -54,6 +54,11 @@ impl AggregatedRows {
         })
     }
 
+    pub fn count_bytes(&self) -> usize {
+        let count_bytes = self.counts.as_ref().map_or(0, |counts| counts.values().inner().len());
+        size_of_val(&self.addresses[..]) + count_bytes
+    }
+
     pub fn has_counts(&self) -> bool {
         self.counts.is_some()
     }

@@ -14,11 +14,11 @@ use pinrank_table::{RowAddress, Snapshot};
 use super::aggregated::{AggregatedRows, COUNT_COLUMN_NAME, resolve_aggregation};
 use super::barred_rows::BarredRows;
 use super::rank_request::create_rank_request;
-use super::ranked::{self, RankedRows, SliceRows};
+use super::ranked::{self, RankedRows, RankingMemory, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::memory_budget::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use pinrank_search::scatter::{Ranking, SearchCluster};
+use pinrank_search::scatter::{Ranking, SearchCluster, get_max_step_row_count};
 use pinrank_search::{Aggregation, Grouping, Oversized};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
@@ -169,11 +169,14 @@ impl Cursor {
         let id_bytes = search.estimate_id_bytes(&snapshot);
         let ranked_row_bytes = RANKED_ROW_BYTES + id_bytes.saturating_sub(size_of::<i64>());
         let (row_counts, order) = if let Some(aggregation) = aggregation {
-            let reserve_memory = |byte_count| reservation.grow_to(cursor_bytes + byte_count);
+            let merge_memory = reservation.reserve_sibling(0)?;
+            let reserve_memory = move |byte_count| merge_memory.grow_to(byte_count);
             let filter = request.filter.as_deref();
             let rows =
                 AggregatedRows::open(&search, &snapshot, filter, aggregation, reserve_memory);
             let rows = Box::pin(rows).await?;
+            cursor_bytes += rows.count_bytes();
+            reservation.grow_to(cursor_bytes)?;
             (vec![rows.row_count], RowOrder::Aggregated(rows))
         } else if request.query_count().is_some() {
             // The estimate did not know the table, and so assumed integer IDs.
@@ -182,18 +185,29 @@ impl Cursor {
                     count_resident_rows(&request) * (ranked_row_bytes - RANKED_ROW_BYTES);
                 reservation.grow_to(cursor_bytes)?;
             }
-            if request.k.is_none() {
+            let mut ranking_bytes = count_resident_rows(&request) * ranked_row_bytes;
+            let is_large = || request.max_row_count() > get_max_step_row_count(&snapshot);
+            if request.k.is_none()
+                || request.min_score.is_some() && first_ranking.is_none() && is_large()
+            {
                 let rank_request = create_rank_request(snapshot.clone(), &request, usize::MAX)?;
-                let reserve_rows =
-                    |count| reservation.grow_to(cursor_bytes + count * ranked_row_bytes);
-                let ranking = Box::pin(search.rank_all_rows(rank_request, reserve_rows));
-                let ranking = observe_phase("rank", ranking).await?;
-                cursor_bytes += ranking.scores.len() * ranked_row_bytes;
-                (request.k, first_ranking) = (Some(MAX_K), Some(ranking));
+                let step_memory = reservation.reserve_sibling(0)?;
+                let reserve_memory = move |byte_count| step_memory.grow_to(byte_count);
+                let ranking = search.rank_in_steps(rank_request, request.k, reserve_memory);
+                let ranking = observe_phase("rank", Box::pin(ranking)).await?;
+                cursor_bytes += ranking.count_bytes().saturating_sub(ranking_bytes);
+                ranking_bytes = ranking_bytes.max(ranking.count_bytes());
+                reservation.grow_to(cursor_bytes)?;
+                (request.k, first_ranking) = (request.k.or(Some(MAX_K)), Some(ranking));
             }
-            let (search, snapshot) = (search.clone(), snapshot.clone());
+            let memory = RankingMemory {
+                reservation: reservation.clone(),
+                other_bytes: cursor_bytes - ranking_bytes,
+                row_count: count_resident_rows(&request),
+            };
+            let (search, snapshot, columns) = (search.clone(), snapshot.clone(), &columns[1..]);
             let rows =
-                RankedRows::open(search, snapshot, request, &columns[1..], first_ranking).await?;
+                RankedRows::open(search, snapshot, request, columns, first_ranking, memory).await?;
             (rows.row_counts().to_vec(), RowOrder::Ranked(Box::new(rows)))
         } else {
             let rows = SelectedRows::open(&search, &snapshot, request).await?;
@@ -397,8 +411,9 @@ pub(super) fn count_request_bytes(request: &ReadRequest) -> usize {
 fn count_resident_rows(request: &ReadRequest) -> usize {
     match request.min_score {
         _ if request.is_unbounded() => 0,
-        Some(_) => request.max_row_count(),
-        None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
+        // Larger results are ranked in steps, which reserve their actual size.
+        Some(_) if request.max_row_count() > ranked::MAX_SLICE_ROW_COUNT => 0,
+        _ => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
     }
 }
 

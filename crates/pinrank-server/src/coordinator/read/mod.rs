@@ -47,7 +47,7 @@ pub(super) use self::opening::Speculations;
 use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
 use self::service::CallerService;
-use self::stream_memory::StreamMemory;
+pub(super) use self::stream_memory::StreamMemory;
 use super::Coordinator;
 use super::metrics::{observe_phase, observe_request};
 
@@ -64,7 +64,7 @@ const MAX_STREAM_BUFFER_BYTES: usize = 32 << 20;
 const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
 const MIN_STREAM_BUFFER_BYTES: usize = 1 << 20;
 /// Stays below the 4 MiB that gRPC clients accept by default. See journal/flight-streams.md.
-const STREAM_BATCH_BYTES: usize = 3 << 20;
+pub(super) const STREAM_BATCH_BYTES: usize = 3 << 20;
 
 pub(super) fn create_selector(
     version: Option<u64>,
@@ -140,9 +140,22 @@ impl Coordinator {
         request: ReadRequest,
         release_lease: bool,
     ) -> Result<(ResultStream, Arc<StreamMemory>)> {
+        let memory = StreamMemory::new(self.reserve_memory(caller.token_id, 0)?, 0);
+        self.open_stream_in(memory, caller, request, release_lease).await
+    }
+
+    /// Like [`Self::open_stream`], as a part of the request that owns `memory`. It stalls and is evicted
+    /// with that request.
+    pub(super) async fn open_stream_in(
+        self: &Arc<Self>,
+        memory: StreamMemory,
+        caller: &Caller,
+        request: ReadRequest,
+        release_lease: bool,
+    ) -> Result<(ResultStream, Arc<StreamMemory>)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
             .clamp(MIN_STREAM_BUFFER_BYTES, MAX_STREAM_BUFFER_BYTES);
-        let memory = Arc::new(StreamMemory::new(self.reserve_memory(caller.token_id, 0)?));
+        let memory = Arc::new(memory);
         let options = StreamOptions {
             buffer_bytes,
             max_batch_bytes: STREAM_BATCH_BYTES,

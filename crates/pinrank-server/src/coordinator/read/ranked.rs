@@ -18,9 +18,12 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::coordinator::Reservation;
 use crate::coordinator::metrics::observe_phase;
 use pinrank_search::Grouping;
-use pinrank_search::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interactive_size};
+use pinrank_search::scatter::{
+    Priority, RankRequest, Ranking, SearchCluster, get_max_step_row_count, is_interactive_size,
+};
 
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
 /// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
@@ -35,7 +38,7 @@ const SLICE_GROWTH_FACTOR: usize = 4;
 /// rank little more than their consumers read meanwhile.
 const BLOB_LIMIT_STEP_COUNT: usize = 8;
 const MAX_SLICE_LENGTH: usize = 512;
-const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
+pub(super) const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
 /// Each slice of another result costs a pass over the table, but only the last is merged and sent
 /// after the scans have ended. So above this size, a quarter of the queries is left for it.
 const MAX_LAST_SLICE_ROW_COUNT: usize = 1 << 17;
@@ -54,6 +57,25 @@ pub(super) struct RankedRows {
     row_counts: Vec<u64>,
     /// The end of the rows that the request selects.
     end_offset: usize,
+}
+
+/// The reservation of a cursor, which assumes the table's mean ID size for its slices.
+#[derive(Clone)]
+pub(super) struct RankingMemory {
+    pub reservation: Reservation,
+    /// What the cursor holds beside them.
+    pub other_bytes: usize,
+    /// The most rows of the resident slices.
+    pub row_count: usize,
+}
+
+impl RankingMemory {
+    /// Covers resident slices whose IDs are as long as those of `ranking`.
+    fn reserve_slices(&self, ranking: &Ranking) -> Result<()> {
+        let (byte_count, row_count) = (ranking.count_bytes(), ranking.ids.len().max(1));
+        let resident_row_count = self.row_count.clamp(row_count, RESIDENT_SLICE_COUNT * row_count);
+        self.reservation.grow_to(self.other_bytes + byte_count / row_count * resident_row_count)
+    }
 }
 
 /// Consecutive slices that are ranked or being ranked.
@@ -75,6 +97,7 @@ struct Slices {
     next_growing_slice_length: Option<usize>,
     query_blob_bytes: usize,
     started_slice_count: usize,
+    memory: RankingMemory,
     resident: VecDeque<Slice>,
 }
 
@@ -136,6 +159,7 @@ impl RankedRows {
         request: ReadRequest,
         columns: &[usize],
         first_ranking: Option<Ranking>,
+        memory: RankingMemory,
     ) -> Result<Self> {
         let has_blobs =
             columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
@@ -176,7 +200,8 @@ impl RankedRows {
             Priority::Batch => FIRST_BATCH_SLICE_LENGTH,
         };
         let known_row_count = match (range.is_empty(), min_score, grouping, &first_ranking) {
-            (true, None, None, None) => {
+            // Only a ranking finds the rows without a vector, which the default column never has.
+            (true, None, None, None) if vector_column.index == snapshot.schema.vector_column() => {
                 search.find_row_count(&snapshot, filter.as_deref(), k).await?
             }
             _ => None,
@@ -196,6 +221,7 @@ impl RankedRows {
             next_growing_slice_length: starts_short.then_some(first_growing_slice_length),
             query_blob_bytes: k.saturating_mul(row_blob_bytes),
             started_slice_count: 0,
+            memory,
             resident: VecDeque::new(),
         };
         if let Some(count) = known_row_count {
@@ -293,7 +319,9 @@ impl Slices {
             }
             None => query_count,
         };
-        length.min(query_count).min(MAX_SLICE_LENGTH).min(MAX_SLICE_ROW_COUNT / self.k)
+        let max_length =
+            (get_max_step_row_count(&self.snapshot) / self.k).clamp(1, MAX_SLICE_LENGTH);
+        length.min(query_count).min(max_length)
     }
 
     fn insert_first_slice(&mut self, ranking: Ranking) -> Slice {
@@ -321,7 +349,7 @@ impl Slices {
             columns: self.columns.clone(),
             priority: self.priority,
         };
-        let search = self.search.clone();
+        let (search, memory) = (self.search.clone(), self.memory.clone());
         let delay = SLICE_START_INTERVAL * self.resident.len() as u32;
         let deferral = CancellationToken::new();
         if self.resident.is_empty() || self.next_growing_slice_length.is_none() {
@@ -333,7 +361,8 @@ impl Slices {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            observe_phase("rank", search.rank(request)).await.map(Arc::new)
+            let ranking = observe_phase("rank", search.rank(request)).await?;
+            memory.reserve_slices(&ranking).map(|()| Arc::new(ranking))
         };
         let task = AbortOnDropHandle::new(tokio::spawn(continue_request(ranking)));
         let slice = Slice {
@@ -358,11 +387,20 @@ fn compute_max_slice_length(
 
 #[cfg(test)]
 mod tests {
+    use pinrank_core::TokenId;
+    use pinrank_core::memory_pool::MemoryPool;
     use tokio::time::timeout;
 
     use super::*;
+    use crate::coordinator::memory_budget::MemoryBudget;
     use pinrank_search::testing::cluster::{TEST_TIMEOUT, TestCluster};
     use pinrank_search::testing::table::TestTable;
+
+    fn create_memory() -> RankingMemory {
+        let budget = MemoryBudget::new(MemoryPool::new(1 << 30));
+        let reservation = budget.reserve_bytes(TokenId::generate(), 0).unwrap();
+        RankingMemory { reservation, other_bytes: 0, row_count: 0 }
+    }
 
     #[test]
     fn slices_are_shorter_for_larger_blobs() {
@@ -391,7 +429,14 @@ mod tests {
             let vectors = Some(table.generate_vectors(query_count));
             let whole = ReadRequest { vectors, k: Some(5), ..ReadRequest::default() };
             let (search, snapshot) = (cluster.search.clone(), table.snapshot.clone());
-            let rows = RankedRows::open(search, snapshot, whole.select_rows(5..15, 5), &[], None);
+            let rows = RankedRows::open(
+                search,
+                snapshot,
+                whole.select_rows(5..15, 5),
+                &[],
+                None,
+                create_memory(),
+            );
             assert_eq!(rows.await.unwrap().slices.lock().priority, expected);
         }
     }
@@ -408,9 +453,16 @@ mod tests {
         let columns = [snapshot.schema.vector_column()];
 
         let _permit = cluster.search.acquire_lookahead_permit().await;
-        let rows = RankedRows::open(cluster.search.clone(), snapshot, request, &columns, None)
-            .await
-            .unwrap();
+        let rows = RankedRows::open(
+            cluster.search.clone(),
+            snapshot,
+            request,
+            &columns,
+            None,
+            create_memory(),
+        )
+        .await
+        .unwrap();
         rows.select_rows(0, k).unwrap();
         let lookahead = rows.slices.lock().resident[1].ranking.clone();
         assert!(timeout(Duration::from_millis(100), lookahead).await.is_err());

@@ -8,19 +8,22 @@ use crate::coordinator::Reservation;
 pub(crate) struct StreamMemory {
     /// Only its excess shrinks, so that an open stream does not lose its memory to new ones.
     pub reservation: Reservation,
+    /// What the owner of `reservation` holds beside the stream.
+    other_bytes: usize,
     /// The end row of each, and the memory that the stream needs until that row is sent.
     unsent_blocks: Mutex<Vec<(u64, usize)>>,
 }
 
 impl StreamMemory {
-    pub fn new(reservation: Reservation) -> Self {
-        Self { reservation, unsent_blocks: Mutex::default() }
+    pub fn new(reservation: Reservation, other_bytes: usize) -> Self {
+        Self { reservation, other_bytes, unsent_blocks: Mutex::default() }
     }
 
     /// Reserves `byte_count` bytes in total until the rows before `end_row` are sent. Only a stream that
     /// `is_open` gets an excess.
     pub fn reserve_block(&self, end_row: u64, byte_count: usize, is_open: bool) -> Result<()> {
-        let unsent_blocks = &mut *self.unsent_blocks.lock();
+        let (unsent_blocks, byte_count) =
+            (&mut *self.unsent_blocks.lock(), self.other_bytes + byte_count);
         match is_open {
             true => self.reservation.grow_with_excess(byte_count)?,
             false => self.reservation.grow_to(byte_count)?,
@@ -61,7 +64,7 @@ mod tests {
     fn open_streams(budget: &MemoryBudget) -> Vec<StreamMemory> {
         let open_stream = |token_index| {
             let stream =
-                StreamMemory::new(budget.reserve_bytes(TokenId([token_index; _]), 0).ok()?);
+                StreamMemory::new(budget.reserve_bytes(TokenId([token_index; _]), 0).ok()?, 0);
             stream.reserve_block(1, STREAM_BYTES, false).ok().map(|()| stream)
         };
         [1, 2].into_iter().cycle().map_while(open_stream).collect()
