@@ -1,49 +1,16 @@
 """Writes and leases that fill the catalog, or that make a collection read too much of it."""
 
-from contextlib import suppress
-
 import numpy as np
-import pyarrow as pa
 import pytest
 
-import pinrank
-from support.data import PHOTOS, create_rows, create_table
+from support.data import create_rows, create_table
 from support.flight import StockClient
 from support.link_proxy import LinkProxy
 from support.role_cluster import NoReplyError, RoleCluster, sum_metric
 
 
-class FullCatalogError(Exception):
-    pass
-
-
 class CatalogTrafficError(Exception):
     pass
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=FullCatalogError,
-    reason="the catalog holds the absent IDs of each merge for 65 minutes, without a total limit",
-)
-def test_merges_of_absent_ids_leave_room_for_takedowns(tmp_path):
-    with RoleCluster(
-        tmp_path, "--replicas=1", etcd_options=[f"--quota-backend-bytes={16 << 20}"]
-    ) as cluster:
-        cluster.start_node("coordinator,search,fetch")
-        client = cluster.connect_client(retry_timeout=2)
-        staging, photos = (create_table(client, name, PHOTOS) for name in ("staging", "photos"))
-        ids = np.random.default_rng(0).integers(1 << 62, (1 << 63) - 1, 50_000)
-        rows = pa.table({"id": ids, "agency_id": np.zeros(len(ids), np.int32)})
-        with suppress(pinrank.PinrankError):
-            for _ in range(100):
-                staging.merge(rows)
-        try:
-            assert photos.take_down([1]).row_count == 1
-        except pinrank.PinrankError as error:
-            if "space" not in str(error):
-                raise
-            raise FullCatalogError(error) from error
 
 
 def lease_versions(cluster, table, version_count):

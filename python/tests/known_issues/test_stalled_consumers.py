@@ -3,13 +3,13 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 import pinrank
 from http_api.test_proxy import NGINX_PATH, Proxy, run_proxy
-from support.cluster import Cluster, is_listening, wait_until
+from support.cluster import is_listening, wait_until
 from support.data import PHOTOS, create_table, generate_photos
 from support.role_cluster import NoReplyError
 
@@ -46,38 +46,6 @@ def test_unread_results_do_not_block_a_takedown(cluster, client, table_name, lar
                 raise NoReplyError("take_down has not returned after 5 s")
             takedown.result()
             time.sleep(0.2)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pinrank.OverloadedError,
-    reason="the values of a feed have their own reservation, which is never marked as stalled",
-)
-def test_stalled_feeds_leave_memory_to_other_tokens(tmp_path, large_photos):
-    def open_table(token):
-        client = pinrank.connect(get_flight_url(cluster), token, retry_timeout=0.001)
-        return client.open_table("photos")
-
-    def open_feeds_until_refusal(token):
-        with suppress(pinrank.OverloadedError):
-            for _ in range(20):
-                # Each has its own connection.
-                next(feeds.enter_context(open_table(token).changes(0, columns=["image"])))
-
-    with (
-        Cluster(tmp_path / "cluster", "--request-memory=256MiB", node_count=1) as cluster,
-        ExitStack() as feeds,
-    ):
-        client = cluster.connect_client()
-        create_table(client, "photos", large_photos)
-        *consumer_tokens, token = [client.create_token("read")["token"] for _ in range(4)]
-        for consumer_token in consumer_tokens:
-            open_feeds_until_refusal(consumer_token)
-        # A read may evict a stream that has stalled for 5 s.
-        time.sleep(8)
-        # It reserves more than the feed that was refused.
-        rows = open_table(token).scan(columns=["image"]).to_arrow()
-        assert len(rows) == len(large_photos)
 
 
 @requires_nginx

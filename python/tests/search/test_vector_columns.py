@@ -445,3 +445,15 @@ def test_groups_and_thresholds_use_the_named_column_and_are_never_short(table):
     for options, expected in zip(searches, expected_ids, strict=True):
         result = table.search(NEW_QUERIES[0], vector_column="new", where="id < 99", **options)
         assert get_ids(result.to_arrow()) == expected
+
+
+def test_plan_refuses_a_column_with_missing_vectors(client, table_name):
+    table = create_table(client, table_name, PHOTOS)
+    table.add_vector_column("next_model", DIMENSION)
+    table.merge({"id": [0, 1, 2], "next_model": NEW_QUERIES})
+    options = {"k": 10, "vector_column": "next_model"}
+    with table.pin() as snapshot:
+        with pytest.raises(pinrank.InvalidArgumentError, match="without a vector"):
+            snapshot.plan_search(NEW_QUERIES, partitions=2, **options)
+        result = snapshot.search(NEW_QUERIES, where="next_model IS NOT NULL", limit=0, **options)
+        assert list(result.row_counts) == [3, 3, 3]
