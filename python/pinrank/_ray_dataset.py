@@ -268,6 +268,14 @@ class GuardedShardIterator(StreamSplitDataIterator):
         batches = super()._create_batch_iterator(*arguments, **options)
         return assign_subclass(batches) if batches._batch_size else batches
 
+    def materialize(self) -> MaterializedDataset[Any]:
+        dataset = super().materialize()
+        # From here on it is like a shard of `split`, because a transformation loses the mark.
+        blocks = dataset._execute().blocks
+        has_extra_row = any(isinstance(block.metadata, ExtraRowMetadata) for block in blocks)
+        dataset.context.set_config(_ROW_COUNT_KEY, dataset.count() if has_extra_row else None)
+        return dataset
+
 
 @_register_subclass
 class GuardedIterable(_IterableFromIterator[Any]):

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from ._inference import convert_ndarray, convert_objects, find_imported_module, transpose_rows
+from ._polars import generate_frames
 from .errors import InvalidArgumentError
 from .result import Result
 
@@ -51,7 +52,11 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
     # Lance's scanner is a subclass without fragments.
     if datasets and (isinstance(data, datasets.Dataset) or type(data) is datasets.Scanner):
         from ._datasets import open_dataset
+        from .dataset import SnapshotDataset
 
+        if isinstance(data, SnapshotDataset):
+            # It has no fragments, and its scanner alters no value.
+            return data.scanner().to_reader()
         return open_dataset(data, fill_omitted)
     if (polars := find_imported_module("polars", classes)) and isinstance(
         data, polars.DataFrame | polars.LazyFrame
@@ -63,10 +68,7 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
                     f"column {name!r} has the Polars type Object; convert it to the values' type"
                 )
         if isinstance(data, polars.LazyFrame):
-            # Its C stream would replace the exceptions of the query.
-            frames = iter(data.collect_batches())
-            first_frames = list(itertools.islice(frames, 1)) or [data.clear().collect()]
-            return open_iterable(itertools.chain(first_frames, frames), fill_omitted)
+            return open_iterable(generate_frames(data), fill_omitted)
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data)
     # These belong to Lance and pyarrow scanners, and their datasets.
@@ -88,7 +90,10 @@ def is_in_memory(data: ArrowData) -> bool:
 
 
 def copy_value(value: Any) -> Any:
-    """Copy the mutable parts of a value, which an iterator may reuse for its next item."""
+    """Copy the mutable parts of a value, which an iterator may reuse for its next item.
+
+    A lazy mapping runs the caller's code. `map` would take its `StopIteration` for the last item.
+    """
     match value:
         case str() | int() | float() | bytes() | None:
             return value
@@ -99,9 +104,9 @@ def copy_value(value: Any) -> Any:
         case Mapping():
             return {key: copy_value(item) for key, item in value.items()}
         case list() | ValuesView():
-            return list(map(copy_value, value))
+            return [copy_value(item) for item in value]
         case tuple():
-            return tuple(map(copy_value, value))
+            return tuple(copy_value(item) for item in value)
         case set():
             return set(value)
         case pa.Array():
@@ -123,7 +128,7 @@ def open_iterable(data: Iterable[Any], fill_omitted: bool) -> pa.RecordBatchRead
     # Unlike a mapping of columns, a row has a single value as its ID.
     if isinstance(first_items[0], Mapping) and any(map(is_single_value, first_items[0].values())):
         items = itertools.chain(first_items, items)
-        rows = list(items if isinstance(data, list | tuple) else map(copy_value, items))
+        rows = list(data) if isinstance(data, list | tuple) else [copy_value(row) for row in items]
         if not all(isinstance(row, Mapping) for row in rows):
             raise InvalidArgumentError("data mixes rows with items that are not mappings")
         if not fill_omitted:
@@ -260,5 +265,5 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
         return pa.array(column)
     if pandas and isinstance(column, pandas.api.extensions.ExtensionArray):
         return convert_pandas_objects(column, fill_omitted)
-    is_list = isinstance(column, list | tuple)
-    return convert_objects(list(column if is_list else map(copy_value, column)), fill_omitted)
+    values = column if isinstance(column, list | tuple) else (copy_value(item) for item in column)
+    return convert_objects(list(values), fill_omitted)

@@ -198,6 +198,17 @@ def read_batches_of_shards(shards, batch_size):
         return list(executor.map(read_batches, shards))
 
 
+def test_materialized_streaming_shards_have_equal_batch_counts(read_partitions, table):
+    with table.pin() as snapshot, ThreadPoolExecutor(3) as executor:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 97", partitions=4))
+        shards = dataset.streaming_split(3, equal=True)
+        shards = list(executor.map(lambda shard: shard.materialize(), shards))
+    for datasets in [shards, [shard.map(lambda row: {"id": row["id"]}) for shard in shards]]:
+        shard_batches = read_batches_of_shards(datasets, 4)
+        assert list(map(len, shard_batches)) == [8] * 3
+        check_shards([list(chain(*batches)) for batches in shard_batches], range(97))
+
+
 @pytest.mark.parametrize("method_name", ["split", "streaming_split"])
 def test_shard_with_an_extra_row_is_split_again(read_partitions, table, method_name):
     with table.pin() as snapshot:

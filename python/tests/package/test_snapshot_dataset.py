@@ -242,3 +242,11 @@ def test_nested_zoned_timestamps_are_in_utc(client, table_name):
         connection.register("photos", dataset)
         query = f"SELECT id FROM photos WHERE exif.taken >= TIMESTAMPTZ '{times[1]}' ORDER BY id"
         assert connection.sql(query).fetchall() == [(1,), (2,)]
+
+
+def test_dataset_is_the_source_of_a_write(client, table, table_name):
+    with table.pin() as snapshot:
+        copy = client.create_table(
+            f"{table_name}_copy", snapshot.to_dataset(), vector_column="embedding"
+        )
+    assert copy.scan(columns=["*"]).to_arrow() == table.scan(columns=["*"]).to_arrow()

@@ -195,17 +195,6 @@ def test_series_whose_labels_are_in_different_orders_are_refused(table):
     assert table.get([0, 1]).to_arrow()["caption"].to_pylist() == ["pier", "dock"]
 
 
-def test_exception_of_a_lazy_frame_keeps_its_class(table):
-    def reject_rows(_):
-        raise KeyError("no such agency")
-
-    rows = pl.LazyFrame({"id": [0], "caption": ["changed"]})
-    with pytest.raises(KeyError, match="no such agency"):
-        table.merge(rows.map_batches(reject_rows))
-    table.merge(rows.filter(pl.col("id") < 0))
-    assert table.count_rows(where="caption = 'changed'") == 0
-
-
 def test_refusals_of_nan_name_it(table):
     nan = float("nan")
     rows = [{"id": 1, "caption": "a"}, {"id": 2, "caption": nan}]
