@@ -421,4 +421,4 @@ What stands in the way:
    340 searches were refused in the first second afterwards.
 3. **132 cores.** Capacity on 128 Zen 4 cores is 1.1 times the load, and a p99 of 100 ms took about 2 times. [In the scanner](scan-headroom.md), the fixed part of a cycle is at the memory's roofline, and the part for each query has no cost above 6% beside the kernel's 43%. We tried no other design.
 
-One very slow worker also made coordinators `degraded` in turn, which moved their duties. No request failed through it; it is an open bug.
+One very slow worker also made coordinators `degraded` in turn, which moved their duties. No request failed through it. It was [fixed later](bugs/slow-worker-degrades-coordinators.md).

@@ -125,3 +125,28 @@ def test_every_duty_follows_the_dependency(tmp_path, s3, dependency):
 
         allow_access(None)
         wait_until(lambda: all(read_readiness(node).ok for node in holders))
+
+
+class DelayingProxy(ProcessFilter):
+    """Delays the calls of `delayed_node` in both directions, together beyond a probe's timeout."""
+
+    delayed_node = None
+
+    def is_blocked(self, client_address):
+        if self.delayed_node and self.is_connection_of(self.delayed_node, client_address):
+            time.sleep(0.9)
+        return False
+
+
+def test_late_replies_of_a_worker_change_no_verdict(tmp_path):
+    with RoleCluster(tmp_path, MEMBER_TTL_OPTION, "--replicas=1") as cluster:
+        node, _ = [cluster.start_node("coordinator") for _ in range(2)]
+        worker = cluster.create_node("fetch", "--advertise=127.0.0.2")
+        with DelayingProxy(worker.port, ("127.0.0.2", worker.port)) as proxy:
+            worker.start_process()
+            wait_until(lambda: worker.find_status(cluster.connect_client(node))["status"])
+            proxy.delayed_node = node
+            deadline = time.monotonic() + 2 * OBSERVATION_SECONDS
+            while time.monotonic() < deadline:
+                assert "node_partitioned" not in requests.get(f"{node.http_url}/readyz").text
+                time.sleep(0.2)

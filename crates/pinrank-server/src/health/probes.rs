@@ -1,6 +1,6 @@
 //! The measurements of one round. Their number does not grow with the size of the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ use crate::context::NodeContext;
 pub(crate) const LINK_PROBE_METHOD: &str = ProbeLink::METHOD;
 /// It leaves a peer the time to reply within the round.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A reply within this time shows that the link works and the node is slow, so that a peer does better
+/// only by chance. The node then counts as reachable for as long again.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node always probes this many search nodes, and as many workers. Its other calls reveal the rest.
 const SAMPLE_SIZE: usize = 3;
 /// The size of a sample once all of it has failed, and the most failed nodes of a role that are probed.
@@ -90,6 +93,8 @@ pub(super) struct Prober {
     wakeup_delays: WakeupDelays,
     /// Peers get the last result, so that an outage of the store does not multiply its requests.
     store_access: Mutex<Option<StoreAccess>>,
+    /// When each address last answered a probe after [`PROBE_TIMEOUT`].
+    late_reply_times: Arc<Mutex<HashMap<String, Instant>>>,
 }
 
 impl Prober {
@@ -98,6 +103,7 @@ impl Prober {
             context,
             wakeup_delays: Default::default(),
             store_access: Mutex::default(),
+            late_reply_times: Arc::default(),
         })
     }
 
@@ -156,7 +162,12 @@ impl Prober {
         let (sample, others) = nodes.split_at(sample_size.min(nodes.len()));
         let others = others.iter().filter(|node| has_failed(node)).take(MAX_SAMPLE_SIZE);
         let probed = Vec::from_iter(sample.iter().chain(others));
-        let outcomes = join_all(probed.iter().map(|node| self.probe_link(&node.address))).await;
+        self.late_reply_times.lock().retain(|_, time| time.elapsed() < LATE_REPLY_TIMEOUT);
+        let is_reachable = async |node: &&NodeInfo| {
+            self.probe_link(&node.address).await
+                || self.late_reply_times.lock().contains_key(&node.address)
+        };
+        let outcomes = join_all(probed.iter().map(is_reachable)).await;
         let failed = probed.iter().zip(&outcomes).filter(|(_, has_replied)| !**has_replied);
         let failed = BTreeSet::from_iter(failed.map(|(node, _)| create_dependency(node)));
         let is_essential = has_sample_failed && !outcomes.contains(&true);
@@ -166,9 +177,22 @@ impl Prober {
 
     /// Any reply counts, also that to another call on a saturated link, and an earlier release's refusal.
     async fn probe_link(&self, address: &str) -> bool {
-        let (rpc_client, start_time) = (&self.context.rpc_client, Instant::now());
-        rpc_client.call(address, &ProbeLink {}, PROBE_TIMEOUT).await.is_ok()
-            || rpc_client.has_replied_since(address, start_time)
+        let start_time = Instant::now();
+        let (rpc_client, late_reply_times) =
+            (self.context.rpc_client.clone(), self.late_reply_times.clone());
+        let target = address.to_owned();
+        let call = tokio::spawn(async move {
+            let outcome = rpc_client.call(&target, &ProbeLink {}, LATE_REPLY_TIMEOUT).await;
+            if outcome.is_ok() && start_time.elapsed() > PROBE_TIMEOUT {
+                late_reply_times.lock().insert(target, Instant::now());
+            }
+        });
+        timeout(PROBE_TIMEOUT, call).await.ok();
+        let has_replied = self.context.rpc_client.has_replied_since(address, start_time);
+        if !has_replied {
+            self.context.rpc_client.mark_suspect(address);
+        }
+        has_replied
     }
 
     /// Sends nothing unless `findings` are bad.
