@@ -330,5 +330,7 @@ def test_new_kinds_of_columns_wait_for_the_finalization(cluster):
     assert table.describe()["version"] == 1
     wait_until(lambda: run_command(cluster, "upgrade", "finalize").returncode == 0)
     assert [call().version for call in calls] == [2, 3, 4, 5]
-    table.merge({"id": PHOTOS["id"], "new": [[1.0, 2.0]] * len(PHOTOS)})
-    assert table.set_default_vector_column("new").version == 7
+    # The drop starts a compaction, which has a version too.
+    merge = table.merge({"id": PHOTOS["id"], "new": [[1.0, 2.0]] * len(PHOTOS)})
+    assert table.set_default_vector_column("new").version > merge.version
+    assert table.describe()["vector_column"] == "new"

@@ -150,11 +150,27 @@ impl TableSchema {
 
     /// Returns the last version that has dropped a column called `name`.
     pub fn find_drop_version(&self, name: &str) -> Option<u64> {
-        let find_version = |&index: &usize| {
-            let drop = self.arrow_schema.field(index).metadata().get(DROP_KEY)?;
-            drop.split_once(' ').filter(|(_, dropped_name)| *dropped_name == name)?.0.parse().ok()
-        };
-        self.dropped_columns.iter().filter_map(find_version).max()
+        let drops = self.dropped_columns.iter().filter_map(|&index| self.parse_drop(index));
+        drops.filter(|&(_, dropped_name)| dropped_name == name).map(|(version, _)| version).max()
+    }
+
+    /// Returns whether the column at `index` is certainly among the first `drop_count` that were dropped.
+    pub fn is_among_first_drops(&self, index: usize, drop_count: usize) -> bool {
+        if !self.is_dropped(index) || drop_count >= self.dropped_columns.len() {
+            return self.is_dropped(index);
+        }
+        let Some((version, _)) = self.parse_drop(index) else { return false };
+        let is_later =
+            |&&other: &&usize| self.parse_drop(other).is_some_and(|drop| drop.0 > version);
+        self.dropped_columns.iter().filter(is_later).count()
+            >= self.dropped_columns.len() - drop_count
+    }
+
+    /// Returns the version that has dropped the column at `index`, and the name that it had.
+    fn parse_drop(&self, index: usize) -> Option<(u64, &str)> {
+        let drop = self.arrow_schema.field(index).metadata().get(DROP_KEY)?;
+        let (version, name) = drop.split_once(' ')?;
+        Some((version.parse().ok()?, name))
     }
 
     /// Returns whether this schema differs from `base` only by appended columns. Rows that are valid

@@ -133,8 +133,8 @@ pub(crate) fn estimate_required_bytes(
 ) -> usize {
     let column_bytes = if stores_rows { 0 } else { segment.memory_bytes as usize };
     let columns = schema.stored_vector_columns().iter().copied();
-    let columns = columns
-        .filter(|column| segment.has_dropped_values(schema) || !schema.is_dropped(column.index));
+    let drop_count = usize::from(segment.dropped_column_count);
+    let columns = columns.filter(|column| !schema.is_among_first_drops(column.index, drop_count));
     let row_bytes = segment.get_mean_id_bytes(schema) + estimate_row_bytes(columns);
     segment.row_count as usize * row_bytes + column_bytes
 }

@@ -136,7 +136,12 @@ impl TableWriter {
         self.context.preloader.locate_shards().await;
         let (mutation, entry) =
             (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
-        if matches!(mutation, Mutation::Merge(_) | Mutation::MergeBlobs(_)) {
+        // Inline values are short, and a takedown may consist of them.
+        let mut patches = entry.patch_edits.iter().flat_map(|edit| &edit.added);
+        if matches!(mutation, Mutation::Merge(_) | Mutation::MergeBlobs(_))
+            || matches!(mutation, Mutation::Update { .. })
+                && patches.any(|patch| patch.values.get_file().is_some())
+        {
             measure_phase("capacity", Box::pin(self.check_merge_capacity(snapshot, &entry)))
                 .await?;
         }
@@ -226,7 +231,7 @@ impl TableWriter {
         preloader.check_capacity(table_id, &snapshot.schema, &retained, &added).await
     }
 
-    /// Checks the values of a merge that takes the table past a multiple of [`PATCH_CHECK_BYTES`].
+    /// Checks the values of a merge or an update that takes the table past a multiple of [`PATCH_CHECK_BYTES`].
     async fn check_merge_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
         let patches = entry.patch_edits.iter().flat_map(|edit| &edit.added);
         let copied_counts = entry.added_segments.iter().map(|segment| segment.row_count.into());
@@ -238,7 +243,13 @@ impl TableWriter {
         let count_multiples = |segments: &[SegmentRef]| {
             segments.iter().map(|segment| segment.memory_bytes).sum::<u64>() / PATCH_CHECK_BYTES
         };
-        let segments = list_compacted_segments(&snapshot.apply(entry)?);
+        let next = snapshot.apply(entry)?;
+        let mut segments = list_compacted_segments(&next);
+        // Earlier constants count as growth too, because they have taken no space yet.
+        let constant_sizes = self.context.tables.patch_files().measure_constants(&next).await;
+        for (segment, byte_count) in segments.iter_mut().zip(constant_sizes) {
+            segment.memory_bytes += byte_count;
+        }
         let previous = list_compacted_segments(snapshot);
         if count_multiples(&segments) <= count_multiples(&previous) {
             return Ok(());

@@ -78,7 +78,7 @@ impl TableWriter {
             !claimed_ids.contains(&entry.segment.file.id)
                 && !filling_shards.contains(&entry.segment.shard)
         });
-        Ok(policy.plan_jobs(&segments, |_| false))
+        Ok(policy.plan_jobs(&head.schema, &segments, |_| false))
     }
 
     /// Returns whether the job has committed.

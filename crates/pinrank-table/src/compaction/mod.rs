@@ -155,18 +155,9 @@ impl TableWriter {
                 tables.find_referencing_segments(pin.snapshot().list_segments(), &packs);
             let referencing = self.report_dropped_table(table, referencing.await).await?;
             let round_policy = if round == 0 { targets.policy } else { Policy::SparsePacks };
-            let has_dropped_values = |id| {
-                let snapshot = pin.snapshot();
-                snapshot
-                    .find_segment(id)
-                    .is_some_and(|entry| entry.segment.has_dropped_values(&snapshot.schema))
-            };
-            let is_target = |id| {
-                referencing.contains_key(&id)
-                    || targets.segments.contains(&id)
-                    || round_policy.frees_dropped_columns() && has_dropped_values(id)
-            };
-            let plan_jobs = |segments| round_policy.plan_jobs(segments, is_target);
+            let is_target = |id| referencing.contains_key(&id) || targets.segments.contains(&id);
+            let plan_jobs =
+                |segments| round_policy.plan_jobs(&pin.snapshot().schema, segments, is_target);
             let jobs = match is_disk_full {
                 true => pin.snapshot().segments.chunks(1).flat_map(plan_jobs).collect(),
                 false => plan_jobs(&pin.snapshot().segments),

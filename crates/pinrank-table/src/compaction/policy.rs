@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pinrank_core::FileId;
+use pinrank_core::{FileId, TableSchema};
 
 use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry, SegmentRef, ShardId};
 
@@ -30,7 +30,7 @@ pub(crate) enum Policy {
     /// The small tiers that have too many segments.
     SmallSegments,
     /// The shards whose small segments add up to a full one, the large tiers that have too many
-    /// segments, and segments with many deleted rows.
+    /// segments, and segments with many deleted rows or with values in dropped columns.
     LargeSegments,
     /// Every segment that is not full, and full segments with many deleted rows.
     AllSegments,
@@ -46,12 +46,14 @@ impl Policy {
     /// segments besides those of the policy.
     pub(super) fn plan_jobs(
         self,
+        schema: &TableSchema,
         segments: &[Arc<SegmentEntry>],
         references_sparse_pack: impl Fn(FileId) -> bool,
     ) -> Vec<BTreeSet<FileId>> {
         let needs_rewrite = |entry: &SegmentEntry| {
             self.drops_deleted_rows(entry)
                 || self.drops_patches(entry)
+                || self.frees_dropped_columns() && entry.segment.has_dropped_values(schema)
                 || references_sparse_pack(entry.segment.file.id)
         };
         let mut tiers: [Vec<&SegmentEntry>; FULL_TIER + 1] = Default::default();
@@ -81,7 +83,7 @@ impl Policy {
     }
 
     /// Returns whether it rewrites the segments that have values in dropped columns.
-    pub(super) fn frees_dropped_columns(self) -> bool {
+    fn frees_dropped_columns(self) -> bool {
         !matches!(self, Self::SmallSegments | Self::SparsePacks)
     }
 
@@ -195,9 +197,23 @@ fn group_by_weight(mut entries: Vec<&SegmentEntry>) -> Vec<Vec<&SegmentEntry>> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use pinrank_core::{FileRef, GroupId};
+    use std::sync::LazyLock;
+
+    use arrow::datatypes::{DataType, Field, Schema};
+    use pinrank_core::{FileRef, GroupId, Metric};
 
     use super::*;
+
+    static SCHEMA: LazyLock<TableSchema> = LazyLock::new(|| {
+        let vector = Field::new_fixed_size_list(
+            "vector",
+            Field::new_list_field(DataType::Float32, true),
+            2,
+            false,
+        );
+        let schema = Schema::new(vec![Field::new("id", DataType::Int64, false), vector]);
+        TableSchema::new(&schema, "id", "vector", None, Metric::Dot, &[]).unwrap()
+    });
 
     /// Returns the metadata of a segment without deleted rows.
     pub fn create_entry(row_count: u32, row_bytes: u64) -> Arc<SegmentEntry> {
@@ -232,7 +248,7 @@ pub(crate) mod tests {
             segments.extend(row_counts.map(|row_count| create_entry(row_count, 700)));
             max_small_count = segments.len().max(max_small_count);
             for policy in [Policy::SmallSegments, Policy::LargeSegments] {
-                for job in policy.plan_jobs(&segments, |_| false) {
+                for job in policy.plan_jobs(&SCHEMA, &segments, |_| false) {
                     let inputs =
                         segments.extract_if(.., |entry| job.contains(&entry.segment.file.id));
                     let row_count = inputs.map(|entry| entry.segment.row_count).sum();
@@ -263,13 +279,13 @@ pub(crate) mod tests {
             segments.iter().skip(shard).step_by(7).map(|entry| entry.segment.file.id).collect()
         };
         let expected: [BTreeSet<_>; 6] = [0, 4, 2, 1, 5, 3].map(list_shard);
-        assert_eq!(Policy::LargeSegments.plan_jobs(&segments, |_| false), expected);
-        assert!(Policy::SmallSegments.plan_jobs(&segments, |_| false).is_empty());
+        assert_eq!(Policy::LargeSegments.plan_jobs(&SCHEMA, &segments, |_| false), expected);
+        assert!(Policy::SmallSegments.plan_jobs(&SCHEMA, &segments, |_| false).is_empty());
     }
 
     #[test]
     fn segments_of_wide_rows_are_full_at_fewer_rows() {
         let segments = Vec::from_iter((0..20).map(|_| create_entry(8000, 16 << 10)));
-        assert!(Policy::AllSegments.plan_jobs(&segments, |_| false).is_empty());
+        assert!(Policy::AllSegments.plan_jobs(&SCHEMA, &segments, |_| false).is_empty());
     }
 }

@@ -7,6 +7,7 @@
 //! rows, so that cached versions keep none of them in memory.
 
 mod apply;
+mod constant_sizes;
 mod encryption;
 mod file_cache;
 mod patched_segment;
