@@ -14,5 +14,5 @@ segment, it ranks last for that shard, so no part waits for a load that cannot s
 
 **Test:** `test_search_node_without_the_store_answers_while_its_substitute_loads`. Without the fix, its search had not returned after 30 s.
 
-**Cost:** A search of a version that the node lacks can take one more round trip. Its shards still go to a substitute that lacks the memory for them, which is
-an open bug.
+**Cost:** A search of a version that the node lacks can take one more round trip. Its shards still went to a substitute that lacked the memory for them, which was
+[fixed later](full-substitute-of-a-disconnected-node.md).

@@ -187,7 +187,7 @@ impl Tables {
     }
 
     /// Like [`Self::list_heads`], but omits a table whose head is damaged, for work on the others.
-    pub(crate) async fn list_intact_heads(&self) -> Result<Vec<(String, SnapshotId)>> {
+    pub async fn list_intact_heads(&self) -> Result<Vec<(String, SnapshotId)>> {
         let query = RangeQuery::new(KeyRange::prefix(HEAD_PREFIX));
         let entries = self.catalog().read_replacing_damage(query).await?.entries;
         let decode_head =

@@ -10,7 +10,6 @@ import pytest
 from support.cluster import wait_until
 from support.host_cluster import HostCluster
 from support.promises import BrokenPromiseError, check_promise, poll_condition
-from support.releases import run_command
 
 
 # It is not strict, because the outcome depends on etcd's timing.
@@ -67,24 +66,3 @@ def test_lost_host_is_recovered_from_while_another_rejoins(tmp_path):
             host.start_process(f"--lost-host={lost_host.address}")
         wait_until(lambda: intact_host.is_voter() or "have no log" in intact_host.read_log())
         check_promise(poll_condition(intact_host.is_voter, 5), intact_host.read_log())
-
-
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="the wait includes the zone's etcd member"
-)
-def test_wait_for_replicas_returns_after_a_lost_zone_is_declared(tmp_path):
-    specifications = [f"etcd,coordinator,search,fetch --zone={zone}" for zone in "abc"]
-    with HostCluster(tmp_path, specifications, "--replicas=2") as cluster:
-        client, lost_host = cluster.connect_client(), cluster.hosts[-1]
-        wait_until(lambda: len(client.get_status()["nodes"]) == 3)
-        [node_id] = [node["id"] for node in client.get_status()["nodes"] if node["zone"] == "c"]
-        lost_host.kill_processes()
-        wait_until(lambda: run_command(cluster, "declare-destroyed", node_id).returncode == 0)
-
-        def has_all_copies():
-            status = client.get_status()
-            return status["storage"]["is_replicated"] and status["search"]["is_replicated"]
-
-        wait_until(has_all_copies)
-        result = run_command(cluster, "status", "--wait-replicated", "--timeout-seconds=5")
-        check_promise(result.returncode == 0, result.stderr)

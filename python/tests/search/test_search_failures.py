@@ -230,7 +230,8 @@ def test_lost_zone_overloads_no_node_and_refuses_no_upsert(archive):
             archive.run_command("declare-destroyed", node.read_id())
         ids = np.arange(ROW_COUNT, ROW_COUNT + 4000)
         archive.tables[0].upsert({"id": ids, "embedding": VECTORS[ids]})
-        assert len(archive.client.get_status()["search"]["blockers"]) == 2
+        # The second replica may still be loading the new rows.
+        wait_until(lambda: len(archive.client.get_status()["search"]["blockers"]) == 2)
 
         for node_options in options[1::3]:
             archive.start_search_node(*node_options)

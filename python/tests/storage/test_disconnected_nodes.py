@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack
 from functools import partial
 
+import numpy as np
 import pytest
 
 from support.cluster import pause_processes, wait_until
@@ -150,6 +151,25 @@ def test_search_node_without_the_store_answers_while_its_substitute_loads(s3_clu
             assert s3_cluster.call_with_timeout(search_rows, 30) == 10
     finally:
         may_load.set()
+
+
+def test_substitute_for_a_search_node_without_the_store_keeps_within_its_memory(s3_cluster, s3):
+    start_linked_node(s3_cluster, s3, "coordinator,fetch")
+    options = ["--search-group=0", "--search-memory=16MiB"]
+    owner, substitute = [start_linked_node(s3_cluster, s3, "search", *options) for _ in range(2)]
+    client, vectors = s3_cluster.connect_client(), np.ones((3000, 128), np.float32)
+    # Each table has one shard. Together they need about 1.4 times the memory of a node.
+    rows = {"id": np.arange(len(vectors)), "embedding": vectors}
+    tables = [client.create_table(f"t{i}", rows, vector_column="embedding") for i in range(24)]
+    s3_cluster.wait_until_indexed()
+    set_store_partition(owner, True)
+    wait_until(lambda: not is_ready(f"{owner.http_url}/readyz"), 180)
+    # Only the substitute can load the new rows, so these searches need it for every shard.
+    for table in tables:
+        table.upsert({"id": [len(vectors)], "embedding": -vectors[:1]})
+        assert table.search(-vectors[0], k=1).to_arrow()["id"].to_pylist() == [len(vectors)]
+    status = substitute.find_status(client)["status"]["search"]
+    assert status["required_bytes"] <= status["budget_bytes"]
 
 
 def test_drain_finishes_while_the_storage_controller_reaches_no_worker(tmp_path):

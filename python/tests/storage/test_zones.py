@@ -10,6 +10,8 @@ import pytest
 import pinrank
 from support.cluster import Cluster, wait_until
 from support.data import create_table, generate_photos
+from support.host_cluster import HostCluster
+from support.releases import run_command
 from support.runbooks import Load, get_node_ids, read_rows, run_runbook
 
 ZONES = ["a", "b", "c"] * 2
@@ -86,3 +88,24 @@ def test_blobs_come_from_the_zone_of_the_client(tmp_path, monkeypatch):
         monkeypatch.setenv("PINRANK_ZONE", "Zone B")
         with pytest.raises(pinrank.InvalidArgumentError, match="zone 'Zone B'"):
             cluster.connect_client().open_table("photos").get([0]).to_arrow()
+
+
+def test_runbook_for_a_lost_zone_returns_once_its_etcd_member_is_removed(tmp_path):
+    specifications = [f"etcd,coordinator,search,fetch --zone={zone}" for zone in "abc"]
+    with HostCluster(tmp_path, specifications, "--replicas=2") as cluster:
+        client, (host, _, lost_host) = cluster.connect_client(), cluster.hosts
+        wait_until(lambda: len(client.get_status()["nodes"]) == 3)
+        [node_id] = [node["id"] for node in client.get_status()["nodes"] if node["zone"] == "c"]
+        lost_host.kill_processes()
+        wait_until(lambda: run_command(cluster, "declare-destroyed", node_id).returncode == 0)
+        arguments = ["status", "--wait-replicated", "--timeout-seconds=5"]
+        blocker = f"the etcd member at 127.0.0.1:{lost_host.port + 2} is down"
+        wait_until(lambda: blocker in run_command(cluster, *arguments).stderr)
+
+        lines = (tmp_path / "hosts").read_text().splitlines(keepends=True)
+        (tmp_path / "hosts").write_text("".join(lines[:-1]))
+        members = wait_until(lambda: host.run_etcdctl("member", "list"))["members"]
+        [member] = [item for item in members if f":{lost_host.port + 2}" in item["clientURLs"][0]]
+        wait_until(lambda: host.run_etcdctl("member", "remove", f"{member['ID']:x}"))
+        result = run_command(cluster, "status", "--wait-replicated", "--timeout-seconds=100")
+        assert result.returncode == 0, result.stderr

@@ -19,6 +19,9 @@ use crate::backend::{Backend, MemberList, Request};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between two refreshes while a reply waits for its confirmation.
 const URGENT_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// A member that rejoins as a learner is missing from the list for a shorter time. A refresh may show
+/// its return [`REFRESH_INTERVAL`] later.
+const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 
 /// Creates the backend for an advertised address, given the ID of the etcd cluster that it must reach.
 pub(super) type Connector = Box<dyn Fn(&str, u64) -> Option<Arc<dyn Backend>> + Send + Sync>;
@@ -29,6 +32,7 @@ pub(super) struct EndpointSet {
     pub endpoints: Vec<Arc<Endpoint>>,
     seed_count: usize,
     list: MemberList,
+    installation_time: Instant,
     /// The endpoint that calls try first.
     preferred_index: AtomicUsize,
     /// The endpoint that confirmations try first.
@@ -104,6 +108,7 @@ impl EndpointDirectory {
             seed_count: seeds.len(),
             endpoints: seeds.into_iter().map(Arc::new).collect(),
             list: MemberList::default(),
+            installation_time: Instant::now(),
             preferred_index: preferred_index.into(),
             confirming_index: preferred_index.into(),
             spare_index: 0.into(),
@@ -154,6 +159,7 @@ impl EndpointDirectory {
             seed_count: old_set.seed_count,
             endpoints,
             list,
+            installation_time: Instant::now(),
         });
     }
 
@@ -189,7 +195,7 @@ impl EndpointDirectory {
 
 impl Catalog {
     /// Lists the seeds that fail a linearizable read, which only a voter with a quorum answers, and an
-    /// address of each other member that answers it at no endpoint.
+    /// address of each other member that answers it at no endpoint. It omits the seeds of removed members.
     pub async fn list_failing_endpoints(&self) -> Vec<String> {
         let (set, probe) = (self.shared.pool.get_set(), &Request::Read(create_probe_query()));
         let probes = set.endpoints.iter().map(async |endpoint| {
@@ -197,7 +203,13 @@ impl Catalog {
         });
         let member_ids = join_all(probes).await;
         let seeds = std::iter::zip(&set.endpoints[..set.seed_count], &member_ids);
-        let failing_seeds = seeds.filter(|(_, member_id)| member_id.is_none());
+        let is_removed = |seed: &Endpoint| {
+            !set.list.members.is_empty()
+                && set.installation_time.elapsed() >= REMOVAL_DELAY + REFRESH_INTERVAL
+                && !set.list.members.iter().any(|member| member.addresses.contains(&seed.address))
+        };
+        let failing_seeds =
+            seeds.filter(|(seed, member_id)| member_id.is_none() && !is_removed(seed));
         let mut addresses = Vec::from_iter(failing_seeds.map(|(seed, _)| seed.address.clone()));
         for member in &set.list.members {
             let is_listed = member.addresses.iter().any(|address| addresses.contains(address));

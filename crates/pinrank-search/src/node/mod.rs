@@ -130,12 +130,11 @@ impl SearchNode {
         self.service.add_routes(router);
         peer_copies::add_routes(router, &self.service.segments, self.service.tables.patch_files());
         let recovery = self.recovery.clone();
-        router
-            .add(move |request: GetNodeReport| std::future::ready(recovery.create_report(request)));
+        router.add(move |request: GetNodeReport| recovery.clone().create_report(request));
     }
 
-    /// Returns whether the node has been given its shards, and has finished its first attempt to load
-    /// and index them. It answers correctly before that, too.
+    /// Returns whether the node has been given its shards, and has loaded and indexed those
+    /// that it can, unless the store is down. It answers correctly before that, too.
     pub fn is_ready(&self) -> bool {
         *self.is_ready.borrow()
     }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::f64::consts::TAU;
+use std::ops::Range;
 
 use itertools::Itertools;
 use pinrank_catalog::Zone;
@@ -13,6 +14,7 @@ use pinrank_core::NodeId;
 use pinrank_table::SHARD_COUNT;
 
 use super::assignment::{Group, Layout, ShardArc};
+use super::members::MAX_MEMORY_SHARE;
 use super::planner::ClusterView;
 use super::relief::relieve_arcs;
 
@@ -41,7 +43,9 @@ pub(super) fn update_arcs(
     for group in groups {
         let find_arc = |&node: &NodeId| Some((node, *layout.arcs.get(&node)?));
         let mut arcs: Arcs = group.members.keys().filter_map(find_arc).collect();
-        let cutter = Cutter::new(group, &arcs, &all_targets, &layout.zones, view);
+        let mut cutter = Cutter::new(group, &arcs, &all_targets, &layout.zones, view);
+        cutter.must_separate_zones =
+            group.number.is_none() && all_targets.len() + 1 == groups.len();
         let covered = arcs.iter().flat_map(|(_, arc)| arc.list_indexes()).sorted();
         if arcs.len() < group.members.len() || !covered.eq(0..SHARD_COUNT) {
             arcs = cutter.cut_ring();
@@ -79,6 +83,8 @@ struct Cutter<'a> {
     /// member unused shards, in which commits can put its share of new rows.
     size_sums: Vec<f64>,
     max_shard_load: f64,
+    /// Whether this is an automatic group, and no later group can give a shard its second zone.
+    must_separate_zones: bool,
 }
 
 impl<'a> Cutter<'a> {
@@ -117,6 +123,7 @@ impl<'a> Cutter<'a> {
             size_sums: size_sums.collect(),
             load_sums,
             max_shard_load,
+            must_separate_zones: false,
         }
     }
 
@@ -147,7 +154,47 @@ impl<'a> Cutter<'a> {
         // Separate zones matter more than the offset.
         let candidates =
             [offset, 0].into_iter().dedup().filter_map(|origin| choose_rotation(&order, origin));
-        candidates.min_by_key(|arcs| self.count_shared_zones(arcs)).expect("the group has a member")
+        let arcs = candidates
+            .min_by_key(|arcs| self.count_shared_zones(arcs))
+            .expect("the group has a member");
+        if !self.must_separate_zones || self.count_shared_zones(&arcs) == 0 {
+            return arcs;
+        }
+        let zones = arcs.iter().filter_map(|(node, _)| self.zones.get(node)).unique();
+        let separated = zones.filter_map(|zone| self.confine_zone(&arcs, zone));
+        separated.min_by_key(|arcs| self.count_shared_zones(arcs)).unwrap_or(arcs)
+    }
+
+    /// Returns arcs in which the members in `zone` have only shards that another zone has too, however
+    /// fast they are. Returns `None` if that gains nothing, or if the other members lack the memory.
+    fn confine_zone(&self, arcs: &Arcs, zone: &Zone) -> Option<Arcs> {
+        let is_allowed = |index: &usize| !self.is_only_in_zone(index % SHARD_COUNT, zone);
+        let runs = (0..2 * SHARD_COUNT).chunk_by(is_allowed);
+        let runs = runs.into_iter().filter(|(is_allowed, _)| *is_allowed);
+        let runs = runs.filter_map(|(_, mut run)| Some((run.next()?, 1 + run.count())));
+        let (origin, length) = runs.min_by_key(|&(_, length)| Reverse(length))?;
+        let is_inside = |node: &NodeId| self.zones.get(node) == Some(zone);
+        let mut order = arcs.iter().map(|arc| arc.0).collect_vec();
+        let mut neighbours = order.iter().circular_tuple_windows();
+        let last_outside =
+            neighbours.position(|(left, right)| !is_inside(left) && is_inside(right))?;
+        order.rotate_left(last_outside + 1);
+        order.sort_by_key(|node| !is_inside(node));
+        let (inside, outside) = order.split_at(order.partition_point(is_inside));
+        let mut confined = self.cut_arcs(&order, origin);
+        if confined[..inside.len()].iter().map(|(_, arc)| arc.length).sum::<usize>() > length {
+            confined = self.cut_range(inside, origin..origin + length);
+            confined.extend(self.cut_range(outside, origin + length..origin + SHARD_COUNT));
+        }
+        let has_memory = |&(node, arc): &(NodeId, ShardArc)| {
+            let sizes = arc.list_indexes().map(|index| self.view.sizes.0[index].required_bytes);
+            let required_bytes = sizes.sum::<usize>() as f64;
+            (self.view.find_report(node)).is_none_or(|report| {
+                required_bytes <= MAX_MEMORY_SHARE * report.budget_bytes as f64
+            })
+        };
+        let is_better = self.count_shared_zones(&confined) < self.count_shared_zones(arcs);
+        (is_better && confined[inside.len()..].iter().all(has_memory)).then_some(confined)
     }
 
     /// Returns the members that hold shards, by their positions and with each zone together, and the others.
@@ -172,10 +219,15 @@ impl<'a> Cutter<'a> {
         (order, new_nodes)
     }
 
-    /// Returns the arcs from the shard `origin` on that minimize the load of the slowest node. Within that
-    /// limit, each cut is as near as possible to the position that the weights give.
     fn cut_arcs(&self, order: &[NodeId], origin: usize) -> Arcs {
-        let (end, sums) = (origin + SHARD_COUNT, &self.load_sums[..=origin + SHARD_COUNT]);
+        self.cut_range(order, origin..origin + SHARD_COUNT)
+    }
+
+    /// Returns the arcs of some shards that minimize the load of the slowest node. Within that limit,
+    /// each cut is as near as possible to the position that the weights give.
+    fn cut_range(&self, order: &[NodeId], Range { start: origin, end }: Range<usize>) -> Arcs {
+        let (sums, total_size) =
+            (&self.load_sums[..=end], self.size_sums[end] - self.size_sums[origin]);
         let weights = order.iter().map(|node| self.weights[node]).collect_vec();
         let total_weight: f64 = weights.iter().sum();
         // The earliest start of each arc from which the rest of the ring fits, if `limit` bounds the
@@ -187,7 +239,7 @@ impl<'a> Cutter<'a> {
                 Some(*start)
             })
         };
-        let mut low = sums[SHARD_COUNT] / total_weight;
+        let mut low = (sums[end] - sums[origin]) / total_weight;
         let mut high = low + (self.max_shard_load + 2.0) * order.len() as f64 / total_weight;
         for _ in 0..BISECTION_COUNT {
             let limit = low.midpoint(high);
@@ -199,7 +251,7 @@ impl<'a> Cutter<'a> {
         let (mut start, mut size_sum) = (origin, self.size_sums[origin]);
         let members = order.iter().zip(&weights).zip(earliest_ends.into_iter().rev());
         Vec::from_iter(members.map(|((&node, weight), earliest_end)| {
-            size_sum += self.size_sums[SHARD_COUNT] * weight / total_weight;
+            size_sum += total_size * weight / total_weight;
             let max_sum = sums[start] + (high * weight).floor();
             let latest_end = sums.partition_point(|&sum| sum <= max_sum) - 1;
             let cut = find_nearest_index(&self.size_sums, size_sum).min(latest_end);
@@ -268,12 +320,14 @@ impl<'a> Cutter<'a> {
         let zoned_arcs = (arcs.iter().filter(|_| !self.other_targets.is_empty()))
             .filter_map(|(node, arc)| Some((self.zones.get(node)?, arc)));
         let counts = zoned_arcs.map(|(zone, arc)| {
-            let is_shared = |&index: &usize| {
-                self.other_targets.iter().all(|others| self.zones.get(&others[index]) == Some(zone))
-            };
-            arc.list_indexes().filter(is_shared).count()
+            arc.list_indexes().filter(|&index| self.is_only_in_zone(index, zone)).count()
         });
         counts.sum()
+    }
+
+    /// Returns whether all replicas of the shard at `index` in the preceding groups are in `zone`.
+    fn is_only_in_zone(&self, index: usize, zone: &Zone) -> bool {
+        self.other_targets.iter().all(|others| self.zones.get(&others[index]) == Some(zone))
     }
 
     /// Counts the changes of the zone in one turn of the ring.

@@ -36,6 +36,9 @@ pub(crate) struct Layout {
     pub zones: BTreeMap<NodeId, Zone>,
     /// The drained nodes that answer, and so know that they need not wait for shards.
     pub drained_nodes: BTreeSet<NodeId>,
+    /// The shards that their substitutes load only on demand, because they lack the memory and a
+    /// disconnected owner still answers.
+    pub standby_shards: BTreeSet<ShardId>,
 }
 
 /// Consecutive shards. The first shard follows the last.
@@ -48,6 +51,10 @@ pub(crate) struct ShardArc {
 impl ShardArc {
     pub fn list_indexes(self) -> impl Iterator<Item = usize> {
         (self.start..self.start + self.length).map(|index| index % SHARD_COUNT)
+    }
+
+    pub fn contains_shard(self, shard: ShardId) -> bool {
+        (shard.get_index() + SHARD_COUNT - self.start) % SHARD_COUNT < self.length
     }
 }
 

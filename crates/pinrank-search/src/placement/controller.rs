@@ -16,7 +16,9 @@ use tokio::time::{sleep, timeout};
 
 use super::assignment::{ASSIGNMENT_KEY, Assignment};
 use super::drain::StoredPlacement;
-use super::planner::{ClusterView, GetNodeReport, NodeReport, plan_assignment};
+use super::held_versions::HeldVersionMeter;
+use super::members::may_shrink_groups;
+use super::planner::{ClusterView, GetNodeReport, NodeReport, ShardSizes, plan_assignment};
 use crate::metrics;
 use crate::protocol::capacity::{BUDGETS_KEY, estimate_required_bytes, read_budgets};
 
@@ -51,6 +53,7 @@ pub(crate) struct Controller {
     unreachable_counts: BTreeMap<NodeId, u32>,
     /// The rounds since the live or the registered nodes last changed.
     stable_round_count: u32,
+    held_version_meter: Option<HeldVersionMeter>,
 }
 
 impl Controller {
@@ -89,7 +92,7 @@ impl Controller {
                 let call = (!health.should_avoid_search_node(node.id)).then(|| {
                     get_report(
                         node.address.clone(),
-                        GetNodeReport { node_id: node.id, was_missing },
+                        GetNodeReport { node_id: node.id, was_missing, segment_ids: Vec::new() },
                     )
                 });
                 async { call.ok_or_else(|| Error::unavailable("the node is disconnected"))?.await }
@@ -99,18 +102,23 @@ impl Controller {
             let stored = StoredPlacement::read(catalog).await?;
             let (previous, revision) = (stored.assignment, stored.assignment_revision);
             self.view.drained_nodes = stored.drained_nodes;
+            let node_ids = nodes.iter().map(|node| node.id);
+            self.view.disconnected_nodes =
+                node_ids.filter(|&node| health.should_avoid_search_node(node)).collect();
             if reports.iter().any(Result::is_ok) {
                 self.record_reports(&previous, &nodes, reports);
+                self.update_held_bytes(tables, &previous);
                 self.store_budgets(catalog, &previous, &mut budgets).await?;
                 let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
                 refresh_heads(tables, &mut heads).await;
                 let plan = run_blocking(move || {
                     add_sizes(&mut view, &heads);
                     let next = plan_assignment(&previous, &view);
-                    Ok((next != previous).then(|| (count_new_moves(&previous, &next), next)))
+                    let count_moves = |next| count_new_moves(&previous, next, &view.sizes);
+                    Ok((next != previous).then(|| (count_moves(&next), encode_value(&next))))
                 });
                 if let Some((move_count, next)) = plan.await? {
-                    let put = Operation::put(ASSIGNMENT_KEY, encode_value(&next));
+                    let put = Operation::put(ASSIGNMENT_KEY, next);
                     let compare = Compare::mod_revision(ASSIGNMENT_KEY, revision);
                     if catalog.transact(Transaction::new([compare], [put])).await?.succeeded {
                         metrics::SHARD_MOVES.inc_by(move_count as u64);
@@ -119,6 +127,14 @@ impl Controller {
             }
             timeout(ROUND_INTERVAL, members.changed()).await.ok();
         }
+    }
+
+    fn update_held_bytes(&mut self, tables: &Tables, assignment: &Assignment) {
+        let meter = self.held_version_meter.take();
+        self.held_version_meter = may_shrink_groups(&assignment.groups, &self.view)
+            .then(|| meter.unwrap_or_else(|| HeldVersionMeter::start(tables.clone())));
+        self.view.held_bytes =
+            self.held_version_meter.as_ref().and_then(HeldVersionMeter::get_byte_count);
     }
 
     /// Stores the budgets of the live nodes and of the owners in `assignment`, if they have changed.
@@ -210,12 +226,12 @@ fn add_sizes(view: &mut ClusterView, heads: &HeadSnapshots) {
     }
 }
 
-fn count_new_moves(previous: &Assignment, next: &Assignment) -> usize {
+fn count_new_moves(previous: &Assignment, next: &Assignment, sizes: &ShardSizes) -> usize {
     let list_moves = |assignment: &Assignment| {
         let moves = assignment.groups.iter().flat_map(|group| &group.moves);
         BTreeSet::from_iter(moves.map(|(&shard, pending)| (shard, pending.target)))
     };
-    list_moves(next).difference(&list_moves(previous)).count()
+    list_moves(next).difference(&list_moves(previous)).filter(|item| sizes.has_rows(item.0)).count()
 }
 
 #[cfg(test)]

@@ -1,19 +1,22 @@
-//! Drains of search nodes, and whether every shard has all its replicas.
+//! Drains of search nodes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pinrank_catalog::{
-    Catalog, Compare, FormatLevel, KeyValue, NODE_PREFIX, NodeInfo, Operation, Transaction,
-    encode_record,
+    Catalog, Compare, FormatLevel, KeyValue, Operation, Transaction, encode_record,
 };
 use pinrank_core::{NodeId, Result};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use super::assignment::{ASSIGNMENT_KEY, Assignment};
 
 const DRAINS_KEY: &str = "search/drains";
 /// The prefix of [`ASSIGNMENT_KEY`] and [`DRAINS_KEY`].
 const SEARCH_PREFIX: &str = "search/";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default, Serialize, Deserialize)]
 struct DrainRecord {
@@ -54,7 +57,7 @@ pub async fn set_search_drain(
     is_drained: bool,
 ) -> Result<bool> {
     loop {
-        let StoredPlacement { assignment, drains_revision, mut drained_nodes, .. } =
+        let StoredPlacement { drains_revision, mut drained_nodes, .. } =
             StoredPlacement::read(catalog).await?;
         if drained_nodes.contains(&node_id) == is_drained {
             return Ok(is_drained);
@@ -62,68 +65,29 @@ pub async fn set_search_drain(
         catalog
             .require_format_level(FormatLevel::RELEASE_0_3, "the drain of a search node")
             .await?;
-        // Nodes that were removed leave the record, so that it does not grow with each replacement.
-        let entries = catalog.list(NODE_PREFIX).await?.entries;
-        let listed: Vec<NodeInfo> = entries.iter().map(KeyValue::decode).collect::<Result<_>>()?;
-        drained_nodes.retain(|&node| {
-            node != node_id
-                && (assignment.has_member(node) || listed.iter().any(|info| info.id == node))
-        });
+        // A node that is no longer listed stays in the record, because it may start again.
+        drained_nodes.remove(&node_id);
         drained_nodes.extend(is_drained.then_some(node_id));
         let put = Operation::put(DRAINS_KEY, encode_record(&DrainRecord { drained_nodes }));
         let compare = Compare::mod_revision(DRAINS_KEY, drains_revision);
         if catalog.transact(Transaction::new([compare], [put])).await?.succeeded {
+            if !is_drained {
+                wait_for_cancellation(catalog, node_id).await;
+            }
             return Ok(!is_drained);
         }
     }
 }
 
-/// Whether another search node may be stopped.
-#[derive(Debug, Serialize)]
-pub struct SearchReplication {
-    /// Whether `blockers` is empty.
-    pub is_replicated: bool,
-    /// Each node that lacks shards which it owns, or owns shards although it is drained.
-    pub blockers: Vec<String>,
-    /// The nodes that [`set_search_drain`] has drained.
-    pub drained_nodes: BTreeSet<NodeId>,
-}
-
-/// `members` are the live nodes.
-pub async fn get_search_replication(
-    catalog: &Catalog,
-    members: &[&NodeInfo],
-) -> Result<SearchReplication> {
-    let StoredPlacement { assignment, drained_nodes, .. } = StoredPlacement::read(catalog).await?;
-    let live_nodes =
-        BTreeSet::from_iter(members.iter().filter(|node| node.roles.search).map(|node| node.id));
-    let holders = BTreeSet::from_iter(
-        assignment
-            .groups
-            .iter()
-            .flat_map(|group| group.members.keys().chain(&group.owners))
-            .copied(),
-    );
-    let describe_blocker = |&node: &NodeId| {
-        let (is_drained, is_member) = (drained_nodes.contains(&node), assignment.has_member(node));
-        let cause = match (holders.contains(&node), live_nodes.contains(&node)) {
-            (false, _) if is_drained => return None,
-            (false, _) => "has not been given its shards",
-            (true, _) if is_drained && is_member => {
-                "is drained, and keeps its shards until the other search nodes have the memory for them"
-            }
-            (true, true) if is_drained => "is handing over its shards",
-            (true, true) if assignment.unready_nodes.contains(&node) => {
-                "is loading its shards, or does not answer the assignment controller"
-            }
-            (true, true) => return None,
-            (true, false) if is_member => {
-                "is down; its shards move after 60 to 120 s, if the other search nodes have the memory"
-            }
-            (true, false) => "is down, and its shards are being loaded elsewhere",
-        };
-        Some(format!("search node {node} {cause}"))
+/// Returns once the controller has seen that a live node is no longer drained, so that the node's
+/// readiness covers the shards that it gets. Without a controller, it returns after a timeout.
+async fn wait_for_cancellation(catalog: &Catalog, node_id: NodeId) {
+    let is_drained =
+        |stored: StoredPlacement| stored.assignment.layout.0.drained_nodes.contains(&node_id);
+    let poll_assignment = async {
+        while StoredPlacement::read(catalog).await.is_ok_and(is_drained) {
+            sleep(POLL_INTERVAL).await;
+        }
     };
-    let blockers = Vec::from_iter(holders.union(&live_nodes).filter_map(describe_blocker));
-    Ok(SearchReplication { is_replicated: blockers.is_empty(), blockers, drained_nodes })
+    timeout(CONTROLLER_TIMEOUT, poll_assignment).await.ok();
 }

@@ -15,14 +15,32 @@ use super::planner::ClusterView;
 const MAX_AUTOMATIC_GROUP_SIZE: usize = 64;
 /// Nodes take over the shards of others only if those fill at most this share of their memory.
 pub(super) const MAX_MEMORY_SHARE: f64 = 0.9;
+/// A further automatic group needs this margin below that, so that groups do not come and go.
+const MAX_MEMORY_SHARE_FOR_NEW_GROUP: f64 = 0.7;
+/// With fewer groups, the shards of a paused node would have no replica.
+const MIN_AUTOMATIC_GROUP_COUNT: usize = 2;
 
 /// The number of a group's members in each zone.
 type ZoneCounts<'a> = BTreeMap<Option<&'a Zone>, usize>;
 
-/// Returns the number of groups that `node_count` nodes without a `search_group` form. There are at
-/// least two, so that a paused node always has a substitute.
+/// Returns the number of groups that `node_count` nodes without a `search_group` form, if they have the
+/// memory.
 pub(crate) fn count_automatic_groups(node_count: usize) -> usize {
-    node_count.div_ceil(MAX_AUTOMATIC_GROUP_SIZE).max(2).min(node_count)
+    node_count.div_ceil(MAX_AUTOMATIC_GROUP_SIZE).max(MIN_AUTOMATIC_GROUP_COUNT).min(node_count)
+}
+
+/// Returns whether [`update_members`] needs [`ClusterView::held_bytes`].
+pub(super) fn may_shrink_groups(groups: &[Group], view: &ClusterView) -> bool {
+    let is_departing = |&node: &NodeId| {
+        view.drained_nodes.contains(&node) || !(view.is_live(node) || view.is_expected_back(node))
+    };
+    let automatic_nodes = view
+        .live_nodes
+        .iter()
+        .filter(|(node, (number, _))| number.is_none() && !is_departing(node));
+    let group_count = groups.iter().filter(|group| group.number.is_none()).count();
+    count_automatic_groups(automatic_nodes.count()) > group_count.max(MIN_AUTOMATIC_GROUP_COUNT)
+        || groups.iter().flat_map(|group| group.members.keys()).any(is_departing)
 }
 
 /// `addresses` has the last known address of each member.
@@ -35,6 +53,7 @@ pub(super) fn update_members(
     for Group { number, members, .. } in groups.iter_mut() {
         members.retain(|node, _| view.live_nodes.get(node).is_none_or(|live| live.0 == *number));
     }
+    end_overfull_group(groups, view);
     let mut new_nodes = Vec::from_iter(view.live_nodes.keys().copied());
     new_nodes.retain(|node| {
         !view.drained_nodes.contains(node)
@@ -77,6 +96,35 @@ pub(super) fn update_members(
     groups.retain(|group| !group.members.is_empty());
 }
 
+/// Ends one of three or more automatic groups if they lack the memory, so that its nodes join the others.
+/// The last loaded replica of a shard keeps its group.
+fn end_overfull_group(groups: &mut Vec<Group>, view: &ClusterView) {
+    let indexes = groups.iter().positions(|group| group.number.is_none()).collect_vec();
+    let mut members = indexes.iter().flat_map(|&index| groups[index].members.keys().copied());
+    let automatic_nodes = view.live_nodes.iter().filter(|(_, (number, _))| number.is_none());
+    let nodes = automatic_nodes.map(|(&node, _)| node);
+    let nodes = nodes.filter(|node| !view.drained_nodes.contains(node)).collect_vec();
+    let byte_count = view.count_searchable_bytes().unwrap_or(view.sizes.count_required_bytes());
+    if indexes.len() <= MIN_AUTOMATIC_GROUP_COUNT
+        || members.any(|node| !view.is_live(node) && view.is_expected_back(node))
+        || compute_memory_share(&nodes, indexes.len(), byte_count, view) <= MAX_MEMORY_SHARE
+    {
+        return;
+    }
+    let is_redundant = |&index: &usize| {
+        view.sizes.list_shards().all(|shard| {
+            let is_ready = |group: &Group| {
+                let report = view.find_report(group.get_owner(shard));
+                report.is_some_and(|report| report.ready_shards.contains(&shard))
+            };
+            !groups.iter().positions(is_ready).eq([index])
+        })
+    };
+    if let Some(index) = indexes.into_iter().rfind(is_redundant) {
+        groups.remove(index);
+    }
+}
+
 /// Gives `successor` the shards of a missing member that `is_replaced` accepts, preferably one of its
 /// own zone, and returns whether there was one. A node that restarts with an empty disk has a new ID,
 /// so that member would be awaited in vain.
@@ -109,19 +157,23 @@ fn transfer_to_successor(
 
 /// Removes the members of the groups with `number` that are drained or no longer expected back, unless
 /// the other members lack the memory for their shards. The remaining replicas of a missing member then
-/// serve alone.
+/// serve alone. While only drained nodes are live, the groups stay, so that shards can have substitutes.
 fn remove_departed_members(groups: &mut [Group], number: Option<u32>, view: &ClusterView) {
     let is_survivor = |node: &NodeId| view.is_live(*node) && !view.drained_nodes.contains(node);
+    if !view.live_nodes.keys().any(is_survivor) {
+        return;
+    }
     let list_peers = || groups.iter().filter(|group| group.number == number);
     let members = list_peers().flat_map(|group| group.members.keys().copied());
     let survivors = members.filter(is_survivor).collect_vec();
     let group_count = match number {
         Some(_) => 1,
-        None => {
-            count_automatic_groups(survivors.len()).max(list_peers().count()).min(survivors.len())
-        }
+        None => list_peers().count().max(MIN_AUTOMATIC_GROUP_COUNT).min(survivors.len()),
     };
-    let has_room = survivors.is_empty() || can_hold_groups(&survivors, group_count, view);
+    let has_room = survivors.is_empty()
+        || view.count_searchable_bytes().is_some_and(|byte_count| {
+            compute_memory_share(&survivors, group_count, byte_count, view) <= MAX_MEMORY_SHARE
+        });
     let owners = (list_peers().filter(|group| !group.owners.is_empty()))
         .flat_map(|group| view.sizes.list_shards().map(|shard| group.get_owner(shard)));
     let owners = BTreeSet::from_iter(owners);
@@ -131,30 +183,28 @@ fn remove_departed_members(groups: &mut [Group], number: Option<u32>, view: &Clu
         (owners.filter(|owner| is_survivor(owner)))
             .any(|owner| view.live_nodes[owner].1.ready_shards.contains(&shard))
     };
-    let may_end_group =
-        view.live_nodes.keys().any(is_survivor) && view.sizes.list_shards().all(has_ready_replica);
+    let may_end_group = view.sizes.list_shards().all(has_ready_replica);
     for group in groups.iter_mut().filter(|group| group.number == number) {
         let may_hand_over = has_room && (may_end_group || group.members.keys().any(is_survivor));
-        group.members.retain(|node, _| {
-            match (view.is_live(*node), view.drained_nodes.contains(node)) {
-                (true, is_drained) => !(is_drained && may_hand_over),
-                (false, is_drained) => {
-                    let is_expected =
-                        view.awaited_nodes.contains(node) || view.registered_nodes.contains(node);
-                    owners.contains(node) && (is_expected && !is_drained || !has_room)
-                }
-            }
+        group.members.retain(|node, _| match view.is_live(*node) {
+            true => !(view.drained_nodes.contains(node) && may_hand_over),
+            false => owners.contains(node) && (view.is_expected_back(*node) || !has_room),
         });
     }
 }
 
-/// Returns whether the smallest of `group_count` equal groups of `nodes` has the memory for all shards.
-fn can_hold_groups(nodes: &[NodeId], group_count: usize, view: &ClusterView) -> bool {
+/// Returns the share of its memory that the smallest of `group_count` equal groups of `nodes` needs for
+/// `byte_count`.
+fn compute_memory_share(
+    nodes: &[NodeId],
+    group_count: usize,
+    byte_count: usize,
+    view: &ClusterView,
+) -> f64 {
     let reports = nodes.iter().filter_map(|&node| view.find_report(node));
     let mean_bytes = reports.clone().map(|report| report.budget_bytes as f64).sum::<f64>()
         / reports.count().max(1) as f64;
-    view.sizes.count_required_bytes() as f64
-        <= MAX_MEMORY_SHARE * mean_bytes * (nodes.len() / group_count) as f64
+    byte_count as f64 / (mean_bytes * (nodes.len() / group_count) as f64).max(1.0)
 }
 
 /// Adds `new_nodes` to `groups`. While no member is missing, it also moves members between them.
@@ -166,8 +216,16 @@ fn divide_automatic_nodes(
 ) {
     let members = groups.iter().flat_map(|group| group.members.keys());
     let nodes = members.chain(&new_nodes).copied().collect_vec();
-    let live_count = nodes.iter().filter(|&&node| view.is_live(node)).count();
-    let group_count = count_automatic_groups(live_count).max(groups.len());
+    let live_nodes = nodes.iter().copied().filter(|&node| view.is_live(node)).collect_vec();
+    let has_memory = |&group_count: &usize| {
+        group_count <= MIN_AUTOMATIC_GROUP_COUNT
+            || view.count_searchable_bytes().is_some_and(|byte_count| {
+                compute_memory_share(&live_nodes, group_count, byte_count, view)
+                    <= MAX_MEMORY_SHARE_FOR_NEW_GROUP
+            })
+    };
+    let mut larger_counts = groups.len() + 1..=count_automatic_groups(live_nodes.len());
+    let group_count = larger_counts.rfind(has_memory).unwrap_or(groups.len());
     groups.resize_with(group_count, Group::default);
     let mut quotas = plan_zone_counts(&nodes, group_count.min(nodes.len()), &layout.zones, view);
     quotas.resize_with(group_count, ZoneCounts::new);
@@ -179,7 +237,7 @@ fn divide_automatic_nodes(
     };
     for (group, quota) in groups.iter_mut().zip(&mut quotas) {
         group.members.retain(|node, _| {
-            let stays = use_quota(quota, node) || live_count < nodes.len();
+            let stays = use_quota(quota, node) || live_nodes.len() < nodes.len();
             new_nodes.extend((!stays).then_some(*node));
             stays
         });
@@ -210,7 +268,12 @@ fn plan_zone_counts<'a>(
             nodes.sort_by_key(|node| zones.get(node) != Some(zone));
             let others = &nodes[zone_size..];
             if (1..=others.len()).contains(&(remaining_count - 1))
-                && can_hold_groups(others, remaining_count - 1, view)
+                && compute_memory_share(
+                    others,
+                    remaining_count - 1,
+                    view.sizes.count_required_bytes(),
+                    view,
+                ) <= MAX_MEMORY_SHARE
             {
                 size = zone_size;
             }

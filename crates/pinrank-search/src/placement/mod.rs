@@ -9,10 +9,12 @@ mod arcs;
 mod assignment;
 mod controller;
 mod drain;
+mod held_versions;
 mod members;
 mod moves;
 mod planner;
 mod relief;
+mod replication;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -21,9 +23,10 @@ mod watch;
 pub(crate) use assignment::{Assignment, Group, RowLimits};
 pub(crate) use controller::Controller;
 pub use controller::run_controller;
-pub use drain::{SearchReplication, get_search_replication, set_search_drain};
+pub use drain::set_search_drain;
 pub(crate) use members::count_automatic_groups;
 pub(crate) use planner::{GetNodeReport, NodeReport};
+pub use replication::{SearchReplication, get_search_replication};
 pub(crate) use shards::{Shard, ShardMap, ShardMapCache, compute_digest};
 pub(crate) use watch::AssignmentWatch;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Moves shards toward their planned owners, and finds substitutes for those that have no live owner.
 //! It does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use pinrank_core::NodeId;
@@ -41,13 +41,21 @@ struct Mover<'a> {
     targets: &'a [Vec<NodeId>],
     view: &'a ClusterView,
     holdings: BTreeMap<NodeId, Holdings>,
+    /// The nodes that may be given shards, each with the index of its group.
+    candidates: Vec<(usize, NodeId)>,
 }
 
-pub(super) fn update_moves(groups: &mut [Group], targets: &[Vec<NodeId>], view: &ClusterView) {
+/// Returns the value of [`Layout::standby_shards`](super::assignment::Layout::standby_shards).
+pub(super) fn update_moves(
+    groups: &mut [Group],
+    targets: &[Vec<NodeId>],
+    view: &ClusterView,
+) -> BTreeSet<ShardId> {
     for (group, targets) in groups.iter_mut().zip(targets) {
         reassign_unloaded_shards(group, targets, view);
     }
-    let mut mover = Mover { groups, targets, view, holdings: BTreeMap::new() };
+    let candidates = list_candidates(groups, view);
+    let mut mover = Mover { groups, targets, view, holdings: BTreeMap::new(), candidates };
     (0..targets.len()).for_each(|group_index| mover.settle_moves(group_index));
     mover.count_holdings();
     for shard in view.sizes.list_shards() {
@@ -55,11 +63,25 @@ pub(super) fn update_moves(groups: &mut [Group], targets: &[Vec<NodeId>], view: 
             mover.assign_substitute(shard);
         }
     }
+    mover.assign_empty_shards();
     mover.start_planned_moves();
+    mover.list_standby_shards()
+}
+
+/// Returns the live members, or else the live drained nodes, which then serve as substitutes.
+fn list_candidates(groups: &[Group], view: &ClusterView) -> Vec<(usize, NodeId)> {
+    let members = (groups.iter().enumerate())
+        .flat_map(|(index, group)| group.members.keys().map(move |&node| (index, node)));
+    let members = members.filter(|&(_, node)| view.is_live(node)).collect_vec();
+    if !members.is_empty() || groups.is_empty() {
+        return members;
+    }
+    view.drained_nodes.iter().filter(|&&node| view.is_live(node)).map(|&node| (0, node)).collect()
 }
 
 /// A shard of which its owner holds nothing serves nobody, so it needs no move. One that is loaded for
-/// a commit stays, because that commit may end before this round does.
+/// a commit stays, because that commit may end before this round does. A former member keeps no shard
+/// without rows, because reads of an older version would renew its segments for ever.
 fn reassign_unloaded_shards(group: &mut Group, targets: &[NodeId], view: &ClusterView) {
     if group.owners.is_empty() {
         group.owners = targets.to_vec();
@@ -70,7 +92,7 @@ fn reassign_unloaded_shards(group: &mut Group, targets: &[NodeId], view: &Cluste
         });
         let is_free = match view.sizes.has_rows(shard) {
             true => is_held == Some(false) && view.is_live(target),
-            false => is_held != Some(true),
+            false => is_held != Some(true) || !group.members.contains_key(owner),
         };
         if is_free {
             *owner = target;
@@ -86,8 +108,10 @@ impl Mover<'_> {
             let has_live_owner = view.has_live_owner(self.groups, shard);
             let group = &mut self.groups[group_index];
             let owner = group.get_owner(shard);
-            let report = (view.find_report(pending.target))
-                .filter(|_| group.members.contains_key(&pending.target) && pending.target != owner);
+            let is_candidate = self.candidates.contains(&(group_index, pending.target));
+            let report = view
+                .find_report(pending.target)
+                .filter(|_| is_candidate && pending.target != owner);
             let Some(report) = report.filter(|_| view.sizes.has_rows(shard)) else { continue };
             pending.is_substitute = pending.target != self.targets[group_index][shard.get_index()];
             if !pending.is_substitute && report.ready_shards.contains(&shard) {
@@ -138,13 +162,6 @@ impl Mover<'_> {
         }) {
             return;
         }
-        let members = self.groups.iter().enumerate().flat_map(|(group_index, group)| {
-            group
-                .members
-                .keys()
-                .filter(|&&node| view.is_live(node))
-                .map(move |&node| (group_index, node))
-        });
         let rank_member = |(group_index, target): (usize, NodeId)| {
             let is_substitute = target != self.targets[group_index][shard.get_index()];
             let share = self.compute_memory_share(target, required_bytes);
@@ -153,12 +170,12 @@ impl Mover<'_> {
             let cost = if share > MAX_MEMORY_SHARE {
                 share
             } else {
-                load / self.groups[group_index].members[&target]
+                load / self.groups[group_index].members.get(&target).unwrap_or(&1.0)
             };
             ((share > MAX_MEMORY_SHARE, is_substitute, cost.to_bits()), group_index, target)
         };
         let Some(((is_full, is_substitute, _), group_index, target)) =
-            members.map(rank_member).min()
+            self.candidates.iter().copied().map(rank_member).min()
         else {
             return;
         };
@@ -173,6 +190,49 @@ impl Mover<'_> {
             self.holdings.entry(owner).or_default().add_shard(size, 1);
         }
         self.start_move(group_index, shard, Move { target, is_substitute });
+    }
+
+    /// Any shard can have rows in an older version, so one without rows needs a substitute too. That
+    /// loads nothing until a request does. Tables are spread evenly around the ring, so each candidate
+    /// gets an equal run of these shards.
+    fn assign_empty_shards(&mut self) {
+        let view = self.view;
+        let needs_substitute = |&shard: &ShardId| {
+            !view.sizes.has_rows(shard) && !view.has_live_owner(self.groups, shard)
+        };
+        let shards = ShardId::list_all().filter(needs_substitute).collect_vec();
+        for (index, &shard) in shards.iter().enumerate() {
+            let candidate = self.candidates.get(index * self.candidates.len() / shards.len());
+            let Some(&(group_index, target)) = candidate else { return };
+            self.groups[group_index].moves.insert(shard, Move { target, is_substitute: true });
+        }
+    }
+
+    /// Lists the shards of disconnected owners that do not fit in the memory of their substitutes.
+    fn list_standby_shards(mut self) -> BTreeSet<ShardId> {
+        let has_disconnected_owner = |shard: ShardId| {
+            self.groups
+                .iter()
+                .any(|group| self.view.disconnected_nodes.contains(&group.get_owner(shard)))
+        };
+        let moves =
+            (self.groups.iter().flat_map(|group| &group.moves)).filter(|&(&shard, pending)| {
+                pending.is_substitute
+                    && self.view.sizes.has_rows(shard)
+                    && has_disconnected_owner(shard)
+            });
+        let mut shards = BTreeSet::new();
+        for (shard, target) in moves.map(|(&shard, pending)| (shard, pending.target)).collect_vec()
+        {
+            if self.compute_memory_share(target, 0) > MAX_MEMORY_SHARE {
+                self.holdings
+                    .entry(target)
+                    .or_default()
+                    .add_shard(self.view.sizes.get_size(shard), -1);
+                shards.insert(shard);
+            }
+        }
+        shards
     }
 
     /// A node that has more than its planned load takes shards only from one with a greater excess. So

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use pinrank_catalog::{Trailer, Zone};
-use pinrank_core::NodeId;
+use pinrank_core::{FileId, NodeId};
 use pinrank_rpc::Request;
 use pinrank_table::{SHARD_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub struct GetNodeReport {
     pub node_id: NodeId,
     /// Whether the controller holds the node to be missing, so that it must catch up.
     pub was_missing: bool,
+    /// The segments that the node should have loaded. It waits briefly for those that it lacks.
+    #[serde(default)]
+    pub segment_ids: Vec<FileId>,
 }
 
 impl Request for GetNodeReport {
@@ -52,6 +55,9 @@ pub struct NodeReport {
     pub loaded_shards: BTreeSet<ShardId>,
     /// Those whose segments are all loaded and indexed.
     pub ready_shards: BTreeSet<ShardId>,
+    /// How many of the request's `segment_ids` are not loaded. Release 0.3.0 omits it.
+    #[serde(default)]
+    pub missing_segment_count: Option<usize>,
 }
 
 impl NodeReport {
@@ -122,9 +128,15 @@ pub(crate) struct ClusterView {
     /// The registered nodes that have just stopped answering, and whose membership may yet end.
     pub suspected_nodes: BTreeSet<NodeId>,
     pub drained_nodes: BTreeSet<NodeId>,
+    /// The registered nodes that can load nothing. They are not live, but serve the segments that they have.
+    pub disconnected_nodes: BTreeSet<NodeId>,
     /// Whether nodes have recently come or gone, so that more nodes may be about to start.
     pub is_changing: bool,
+    /// Those of the tables' latest versions.
     pub sizes: ShardSizes,
+    /// The least memory of a group with the largest leased or tagged version of each table. It is
+    /// measured only while a group may shrink, and no group shrinks before it is known.
+    pub held_bytes: Option<usize>,
 }
 
 impl ClusterView {
@@ -134,6 +146,17 @@ impl ClusterView {
 
     pub fn is_live(&self, node: NodeId) -> bool {
         self.live_nodes.contains_key(&node)
+    }
+
+    /// Returns whether a node that is not live keeps its shards in any case.
+    pub fn is_expected_back(&self, node: NodeId) -> bool {
+        (self.awaited_nodes.contains(&node) || self.registered_nodes.contains(&node))
+            && !self.drained_nodes.contains(&node)
+    }
+
+    /// Returns the memory that a group needs for every version that must stay searchable.
+    pub fn count_searchable_bytes(&self) -> Option<usize> {
+        Some(self.held_bytes?.max(self.sizes.count_required_bytes()))
     }
 
     pub fn has_live_owner(&self, groups: &[Group], shard: ShardId) -> bool {
@@ -150,7 +173,7 @@ pub(crate) fn plan_assignment(previous: &Assignment, view: &ClusterView) -> Assi
     update_members(&mut groups, &mut layout, &previous.addresses, view);
     groups.iter_mut().for_each(|group| update_weights(group, view));
     let targets = update_arcs(&groups, &mut layout, view);
-    update_moves(&mut groups, &targets, view);
+    layout.standby_shards = update_moves(&mut groups, &targets, view);
     let members = BTreeSet::from_iter(groups.iter().flat_map(|group| group.members.keys()));
     layout.arcs.retain(|node, _| members.contains(node));
     layout.zones.retain(|node, _| members.contains(node));

@@ -105,22 +105,28 @@ pub(crate) async fn get_cluster_status(context: &NodeContext) -> Result<Value> {
 /// Evaluates the cluster now, and publishes the summary to the other coordinators.
 async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let (members, down_nodes) = registry::list_nodes(context).await?;
-    let calls = members.into_iter().map(|node| async move {
+    let calls = members.iter().cloned().map(|node| async move {
         let status =
             context.rpc_client.call(&node.address, &GetNodeStatus, STATUS_TIMEOUT).await.ok();
         MemberStatus { zone: node.zone.clone(), node, status }
     });
-    let (nodes, storage, failing_endpoints) = tokio::join!(
+    let member_refs = Vec::from_iter(&members);
+    let (nodes, search, storage, failing_endpoints) = tokio::join!(
         join_all(calls),
+        get_search_replication(&context.tables, &context.rpc_client, &member_refs),
         context.tables.storage().get_status(),
         context.tables.catalog().list_failing_endpoints()
     );
-    let storage = storage?;
+    let (search, storage) = (search?, storage?);
     let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status, .. }| {
         (node, status.as_ref().map(|status| &status.problems[..]))
     }));
     let blockers = context.tables.storage().list_offline_blockers().await?;
     let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
+    if search.has_only_drained_nodes {
+        let message = "every search node that runs is drained, and some shards have none";
+        problems.insert(0, Problem::new_failing("too_few_nodes", message));
+    }
     let blocker = context.tables.storage().find_unknown_nodes_blocker().await?;
     problems.extend(blocker.map(|message| Problem::new_degraded("erasure_blocked", message)));
     let archive_lag = context.tables.storage().describe_archive_lag().await?;
@@ -139,9 +145,8 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
         tracing::warn!(%summary, "cannot publish the cluster's state");
     }
     let statuses = nodes.iter().flat_map(|member| &member.status);
-    let members = Vec::from_iter(nodes.iter().map(|member| &member.node));
     Ok(ClusterStatus {
-        search: get_search_replication(context.tables.catalog(), &members).await?,
+        search,
         unfinished_restores: context.tables.list_unfinished_restores().await?,
         state: summary.get_state(),
         remedies: list_remedies(&problems),

@@ -23,8 +23,8 @@ pub(crate) async fn drain_node(context: &NodeContext, node_id: NodeId) -> Result
 
 /// Lets a node hold files and shards again.
 pub(crate) async fn cancel_drain(context: &NodeContext, node_id: NodeId) -> Result<()> {
-    set_search_drain(context.tables.catalog(), node_id, false).await?;
-    let (has_search_role, _) = read_roles(context, node_id).await?;
+    let was_drained = set_search_drain(context.tables.catalog(), node_id, false).await?;
+    let has_search_role = was_drained || read_roles(context, node_id).await?.0;
     match context.tables.storage().cancel_drain(node_id).await {
         Err(error) if error.code == ErrorCode::NotFound && has_search_role => Ok(()),
         outcome => outcome,

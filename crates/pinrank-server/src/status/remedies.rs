@@ -23,7 +23,7 @@ const REMEDIES: &[(&str, &str)] = &[
     ),
     (
         "too_few_nodes",
-        "Start a search node, or enough undrained fetch workers with free space for --replicas",
+        "Start an undrained search node, or enough undrained fetch workers with free space for --replicas",
     ),
     (
         "disk_full",

@@ -87,6 +87,15 @@ impl Tables {
     pub async fn create_version_guard(&self, table_id: TableId, version: u64) -> Result<Compare> {
         self.open_log(table_id).create_version_guard(version).await
     }
+
+    /// Lists the distinct versions of a table that leases or tags hold, in ascending order.
+    pub async fn list_held_snapshots(&self, table_id: TableId) -> Result<Vec<SnapshotId>> {
+        let entries = self.catalog().list(&TableKeys(table_id).hold_prefix()).await?.entries;
+        let ids = entries.iter().map(|entry| Ok(entry.decode::<Hold>()?.snapshot));
+        let mut ids: Vec<_> = ids.collect::<Result<_>>()?;
+        ids.dedup();
+        Ok(ids)
+    }
 }
 
 impl TableLog {

@@ -21,6 +21,7 @@ use crate::process::ExitStatus;
 /// Each status call contacts every node and makes the controller inspect every disk.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const SILENT_WAIT_DURATION: Duration = Duration::from_secs(5);
 const DEGRADED_EXIT_STATUS: u8 = 3;
 const FAILING_EXIT_STATUS: u8 = 4;
 
@@ -65,11 +66,14 @@ impl StatusCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let client = options.connect().await?;
         let status = if self.wait_replicated {
-            let seconds = self.timeout_seconds.unwrap_or(u64::MAX);
-            let outcome =
-                timeout(Duration::from_secs(seconds), wait_until_replicated(&client)).await;
-            outcome.ok().with_context(|| {
-                format!("the files or shards are not fully replicated after {seconds} s, or an etcd member is down")
+            let (seconds, mut blockers) = (self.timeout_seconds.unwrap_or(u64::MAX), Vec::new());
+            let wait = wait_until_replicated(&client, &mut blockers);
+            timeout(Duration::from_secs(seconds), wait).await.ok().with_context(|| {
+                let causes = blockers.iter().map(|blocker| format!("; {blocker}"));
+                format!(
+                    "the files or shards are not fully replicated after {seconds} s{}",
+                    String::from_iter(causes)
+                )
             })??
         } else {
             client.call_action(&GetClusterStatus {}).await?
@@ -114,24 +118,56 @@ impl RemoveNodeCommand {
     }
 }
 
-async fn wait_until_replicated(client: &Client) -> Result<Value> {
-    let (start_time, mut interval) = (Instant::now(), MIN_POLL_INTERVAL);
+/// Keeps what the wait lacks in `blockers`, and prints each change once the wait has become long.
+async fn wait_until_replicated(client: &Client, blockers: &mut Vec<String>) -> Result<Value> {
+    let (start_time, mut interval, mut printed) = (Instant::now(), MIN_POLL_INTERVAL, Vec::new());
     loop {
         let wait_duration = start_time.elapsed();
         match client.call_action(&GetClusterStatus {}).await {
-            Ok(status)
-                if is_replicated(&status["storage"], wait_duration)
-                    // A coordinator of release 0.2.0 omits it.
-                    && status["search"]["is_replicated"] != false
-                    && !is_catalog_member_down(&status) =>
-            {
-                return Ok(status);
+            Ok(status) => {
+                *blockers = list_blockers(&status, wait_duration);
+                if blockers.is_empty() {
+                    return Ok(status);
+                }
             }
-            Err(error) if !error.is_retryable() => return Err(error.into()),
-            _ => sleep(interval).await,
+            Err(error) if error.is_retryable() => *blockers = vec![error.to_string()],
+            Err(error) => return Err(error.into()),
         }
+        if wait_duration >= SILENT_WAIT_DURATION && *blockers != printed {
+            eprintln!("waiting: {}", blockers.join("; "));
+            printed.clone_from(blockers);
+        }
+        sleep(interval).await;
         interval = MAX_POLL_INTERVAL.min(interval * 2);
     }
+}
+
+fn list_blockers(status: &Value, wait_duration: Duration) -> Vec<String> {
+    let list_items = |value: &Value| value.as_array().cloned().unwrap_or_default().into_iter();
+    let get_text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+    let search = &status["search"];
+    let mut blockers = Vec::from_iter(list_items(&search["blockers"]).map(|item| get_text(&item)));
+    if blockers.is_empty() {
+        // A coordinator of release 0.3.0 reports a stored assignment, which can be outdated. One of 0.2.0
+        // reports none, so a node that has yet to start again is only among `down_nodes`.
+        let down_nodes = list_items(&status["down_nodes"]).filter(|_| search.is_null());
+        let is_unready = |node: &Value| {
+            node["roles"]["search"] == true
+                && node["status"]["is_ready"] != true
+                && !list_items(&search["drained_nodes"]).any(|id| id == node["id"])
+        };
+        let nodes = list_items(&status["nodes"]).chain(down_nodes).filter(is_unready);
+        blockers.extend(
+            nodes.map(|node| format!("search node {} is down or not ready", get_text(&node["id"]))),
+        );
+    }
+    if !is_replicated(&status["storage"], wait_duration) {
+        blockers.push("files lack copies or zones, or a worker is down or draining".to_owned());
+    }
+    let problems =
+        list_items(&status["problems"]).filter(|item| item["cause"] == "catalog_member_down");
+    blockers.extend(problems.map(|problem| get_text(&problem["message"])));
+    blockers
 }
 
 /// Where a round outlasts a status call, one that began during the last `wait_duration` counts too.
@@ -140,11 +176,6 @@ fn is_replicated(storage: &Value, wait_duration: Duration) -> bool {
     let age = replication["age_ms"].as_u64().map(Duration::from_millis);
     storage["is_replicated"] == true
         || replication["was_replicated"] == true && age.is_some_and(|age| age < wait_duration)
-}
-
-fn is_catalog_member_down(status: &Value) -> bool {
-    let mut problems = status["problems"].as_array().into_iter().flatten();
-    problems.any(|problem| problem["cause"] == "catalog_member_down")
 }
 
 /// Flattens the status into scalars, a list of nodes and, without a store, a list of disks.

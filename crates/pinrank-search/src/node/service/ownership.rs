@@ -75,21 +75,40 @@ impl OwnershipTracker {
             ready_shards: &loaded_shards - &unready_shards,
             loaded_shards,
             held_shards: self.segments.list_held_shards(),
+            missing_segment_count: None,
         }
     }
 
     /// Returns when the segments that are routed to the node have been loaded and indexed, or have
-    /// failed to.
-    pub async fn prepare_routed_segments(&self) {
-        let mut routed = self.list_owned_segments();
-        routed.retain(|(_, load_priority)| *load_priority == LoadPriority::NewRows);
+    /// failed to. The result is false if the file of one could not be read.
+    pub async fn prepare_routed_segments(&self) -> bool {
+        let (routed, mut is_readable) = (self.list_routed_segments(), true);
         self.load_segments(routed.clone()).await;
         for (source, _) in routed {
-            let loaded = self.segments.find_segment(source.segment.file.id);
-            if let Some(loaded) = loaded.filter(|loaded| loaded.is_flat()) {
-                self.segments.wait_until_optimized(&loaded).await;
+            let id = source.segment.file.id;
+            match self.segments.find_segment(id) {
+                Some(loaded) if loaded.is_flat() => {
+                    self.segments.wait_until_optimized(&loaded).await
+                }
+                Some(_) => {}
+                None => is_readable &= !self.segments.is_unreadable(id),
             }
         }
+        is_readable
+    }
+
+    /// Returns whether a segment that is routed to the node is not loaded.
+    pub fn lacks_routed_segment(&self) -> bool {
+        let routed = self.list_routed_segments();
+        routed
+            .iter()
+            .any(|(source, _)| self.segments.find_segment(source.segment.file.id).is_none())
+    }
+
+    fn list_routed_segments(&self) -> Vec<(TableSegment, LoadPriority)> {
+        let mut routed = self.list_owned_segments();
+        routed.retain(|(_, load_priority)| *load_priority == LoadPriority::NewRows);
+        routed
     }
 
     /// Searches are routed to an owner already, so only the target of a move loads in the background.
@@ -101,6 +120,7 @@ impl OwnershipTracker {
             .any(|group| group.get_owner(shard) == self.local_id)
         {
             true => Some(LoadPriority::NewRows),
+            false if assignment.layout.0.standby_shards.contains(&shard) => None,
             false => assignment
                 .list_holders(shard)
                 .any(|node| node == self.local_id)

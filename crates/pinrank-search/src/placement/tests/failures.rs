@@ -2,8 +2,10 @@
 
 use itertools::Itertools;
 use pinrank_core::NodeId;
+use pinrank_table::ShardId;
 
 use super::{Model, SEGMENT_ROW_COUNT};
+use crate::placement::members::may_shrink_groups;
 use crate::placement::plan_assignment;
 
 const SEGMENT_COUNT: usize = 48;
@@ -29,6 +31,12 @@ fn add_node(model: &mut Model, zone: char, budget_segment_count: u64) -> NodeId 
         .zones
         .extend(zone.to_string().parse().ok().filter(|_| zone != '-').map(|zone| (node, zone)));
     node
+}
+
+fn set_budgets(model: &mut Model, segment_count: u64) {
+    for (_, report) in model.view.live_nodes.values_mut() {
+        report.budget_bytes = (segment_count * SEGMENT_ROW_COUNT) as usize;
+    }
 }
 
 fn remove_zone(model: &mut Model, zone: char) {
@@ -164,4 +172,91 @@ fn drained_node_hands_over_its_shards_only_to_nodes_with_the_memory() {
         model.settle();
         assert!(model.count_rows(node) > 0);
     }
+}
+
+#[test]
+fn replicas_are_in_separate_zones_whatever_the_speeds() {
+    for (zones, segment_count) in ["aabbcc", "abc", "aaabbbccc", "aabbbcccc", "aabbccdde"]
+        .into_iter()
+        .cartesian_product([1, 5, 48])
+    {
+        for fast_zone in ["a", "b", "c"] {
+            let mut model = Model::new([], 0);
+            zones.chars().for_each(|zone| _ = add_node(&mut model, zone, 100));
+            model.run_round();
+            (0..segment_count).for_each(|_| model.add_rows(SEGMENT_ROW_COUNT));
+            for speed in [4.0, 1.0, 0.3] {
+                for (node, (_, report)) in &mut model.view.live_nodes {
+                    report.speed =
+                        if model.view.zones[node].to_string() == fast_zone { speed } else { 1.0 };
+                }
+                model.settle();
+                assert_separate_zones(&model);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_shard_has_a_live_holder_although_the_latest_versions_have_no_rows_in_it() {
+    let mut model = Model::with_groups([(Some(0), 1.0); 4].into_iter(), 8);
+    let node = model.assignment.groups[0].owners[0];
+    model.remove_node(node);
+    model.settle();
+    let group = &model.assignment.groups[0];
+    let counts = ShardId::list_all().map(|shard| group.get_next_owner(shard)).counts();
+    assert!(counts.keys().sorted().eq(model.view.live_nodes.keys()));
+    assert!(counts.values().all(|count| (320..=360).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn drain_waits_for_the_size_of_held_versions_and_for_their_memory() {
+    let mut model = create_model(&"-".repeat(8), 20);
+    let node = model.assignment.groups[0].owners[0];
+    assert!(!may_shrink_groups(&model.assignment.groups, &model.view));
+    model.view.drained_nodes.insert(node);
+    assert!(may_shrink_groups(&model.assignment.groups, &model.view));
+    for (segment_count, keeps_shards) in [(None, true), (Some(55), true), (Some(53), false)] {
+        model.view.held_bytes = segment_count.map(|count| count * SEGMENT_ROW_COUNT as usize);
+        model.settle();
+        assert_eq!(model.count_rows(node) > 0, keeps_shards, "{segment_count:?}");
+    }
+}
+
+#[test]
+fn substitute_of_a_disconnected_node_preloads_only_what_fits() {
+    for (is_disconnected, expected_count) in [(true, 12), (false, 0)] {
+        let mut model = Model::with_groups([(Some(0), 1.0); 2].into_iter(), SEGMENT_COUNT);
+        set_budgets(&mut model, 41);
+        let node = model.assignment.groups[0].owners[0];
+        model.remove_node(node);
+        model.view.disconnected_nodes.extend(is_disconnected.then_some(node));
+        model.settle();
+        assert_eq!(count_max_segments(&model), SEGMENT_COUNT);
+        assert_eq!(model.assignment.layout.0.standby_shards.len(), expected_count);
+    }
+}
+
+#[test]
+fn automatic_groups_are_added_and_kept_only_while_they_hold_the_tables() {
+    let run_rounds = |model: &mut Model| {
+        for _ in 0..3 {
+            model.assignment = plan_assignment(&model.assignment, &model.view);
+        }
+        model.settle();
+        model.assignment.groups.len()
+    };
+    let mut model = Model::new([1.0; 128], 256);
+    model.run_round();
+    let node = model.add_node(1.0);
+    // In three groups, a node has 6 segments.
+    for (budget_segment_count, expected_count) in [(6, 2), (8, 2), (9, 3), (7, 3), (6, 2), (9, 3)] {
+        set_budgets(&mut model, budget_segment_count);
+        assert_eq!(run_rounds(&mut model), expected_count, "{budget_segment_count}");
+    }
+    set_budgets(&mut model, 7);
+    model.view.drained_nodes =
+        model.view.live_nodes.keys().copied().take(20).chain([node]).collect();
+    assert_eq!(run_rounds(&mut model), 2);
+    assert_eq!(model.count_rows(node), 0);
 }

@@ -30,9 +30,9 @@ impl Model {
 
     /// `nodes` has the `search_group` and the speed of each node.
     fn with_groups(nodes: impl Iterator<Item = (Option<u32>, f64)>, segment_count: usize) -> Self {
-        let (assignment, view) = Default::default();
+        let view = ClusterView { held_bytes: Some(0), ..ClusterView::default() };
         let mut model = Self {
-            assignment,
+            assignment: Assignment::default(),
             view,
             row_counts: vec![0; SHARD_COUNT],
             rng: StdRng::seed_from_u64(1),
@@ -331,10 +331,19 @@ fn lasting_steal_moves_few_shards() {
 fn a_new_or_slower_node_moves_under_three_times_its_share() {
     let mut model = Model::new([1.0; 16], 160);
     let node = model.add_node(1.0);
-    // Its share is 18 segments, and then 9 fewer. The other cuts of its group move toward it.
-    assert!((18..=48).contains(&model.settle()));
+    // Its share is 18 segments. With arcs, each of the 8 others gives up 2 only through 40 moves.
+    // See journal/placement-stability.md.
+    let added_count = model.settle();
+    assert!(
+        model
+            .view
+            .live_nodes
+            .keys()
+            .all(|&other| model.count_rows(other) <= 20 * SEGMENT_ROW_COUNT)
+    );
     model.view.live_nodes.get_mut(&node).unwrap().1.speed = 0.5;
-    assert!((8..=26).contains(&model.settle()));
+    let moved_counts = [added_count, model.settle()];
+    assert!(matches!(moved_counts, [40..=45, 12..=21]), "{moved_counts:?}");
     assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
 }
 
@@ -360,7 +369,8 @@ fn a_missing_node_keeps_its_shards_until_its_grace_period_ends() {
     assert!(model.assignment.groups.iter().all(|group| group.moves.is_empty()));
     model.view.awaited_nodes.clear();
     // Its 10 segments move, and so do the cuts between the three other nodes of its group.
-    assert!((10..=20).contains(&model.settle()));
+    assert!((12..=20).contains(&model.settle()));
+    assert!(model.measure_imbalance() < 1.06, "{}", model.measure_imbalance());
     assert_eq!(model.count_rows(node), 0);
 }
 

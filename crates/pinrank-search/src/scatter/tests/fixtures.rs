@@ -117,8 +117,12 @@ async fn search_messages_match_their_fixtures() {
         held_shards: shards.clone(),
         loaded_shards: shards.clone(),
         ready_shards: shards,
+        missing_segment_count: None,
     };
-    check_call_fixtures(&GetNodeReport { node_id: NodeId([4; 16]), was_missing: true }, &report);
+    check_call_fixtures(
+        &GetNodeReport { node_id: NodeId([4; 16]), was_missing: true, segment_ids: Vec::new() },
+        &report,
+    );
     check_fixture("priorities", &[Priority::Interactive, Priority::Batch]);
 }
 

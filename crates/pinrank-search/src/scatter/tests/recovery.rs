@@ -77,7 +77,13 @@ async fn node_that_was_missing_recovers_until_its_segments_are_loaded_and_indexe
     let table = TestTable::create_random(&cluster, &[17_000]).await;
     let (client, info) = (create_client(), node.membership.local_node());
     let get_report = async |node_id, was_missing| {
-        client.call(&info.address, &GetNodeReport { node_id, was_missing }, TEST_TIMEOUT).await
+        client
+            .call(
+                &info.address,
+                &GetNodeReport { node_id, was_missing, segment_ids: Vec::new() },
+                TEST_TIMEOUT,
+            )
+            .await
     };
     assert_eq!(get_report(NodeId([9; 16]), false).await.unwrap_err().code, ErrorCode::NotFound);
     let wait_for_recovery = async || loop {

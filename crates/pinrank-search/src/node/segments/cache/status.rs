@@ -50,6 +50,11 @@ impl SegmentCache {
         }
     }
 
+    /// Returns whether the last load of the owned segment `id` failed.
+    pub fn is_unreadable(&self, id: FileId) -> bool {
+        self.state.lock().unreadable_ids.contains(&id)
+    }
+
     /// Lists the shards of the segments that are loaded or loading, published or not.
     pub fn list_held_shards(&self) -> BTreeSet<ShardId> {
         self.state.lock().entries.values().map(|entry| entry.source.segment.shard).collect()

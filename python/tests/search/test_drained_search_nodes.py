@@ -2,12 +2,10 @@
 
 import pytest
 
-import pinrank
 from support.cluster import wait_until
 from support.data import PHOTOS, QUERIES, create_table
 from support.node_releases import terminate_node
-from support.promises import BrokenPromiseError, check_promise, convert_errors, poll_condition
-from support.role_cluster import NoReplyError, RoleCluster
+from support.role_cluster import RoleCluster
 
 
 @pytest.fixture
@@ -38,40 +36,33 @@ def drain_first_node(cluster):
     return client, last_node, last_node.get_id(client)
 
 
-def check_search(cluster):
-    table = cluster.connect_client(retry_timeout=5).open_table("photos")
-    with convert_errors(NoReplyError, pinrank.UnavailableError):
-        assert len(cluster.call_with_timeout(lambda: table.search(QUERIES[0]).to_arrow(), 5)) == 10
+def count_search_results(cluster):
+    table = cluster.connect_client().open_table("photos")
+    return len(cluster.call_with_timeout(lambda: table.search(QUERIES[0]).to_arrow(), 60))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="a drained node that is down loses its shards"
-)
 def test_last_drained_node_keeps_its_shards_across_a_restart(role_cluster):
     client, node, node_id = drain_first_node(role_cluster)
     client.drain_node(node_id)
-    wait_until(lambda: not is_search_replicated(client))
     stop_node(client, node)
-    # The assignment has no blocker once the controller has removed the node.
-    poll_condition(lambda: is_search_replicated(client), 30)
+    assert count_search_results(role_cluster) == 10
+    assert not is_search_replicated(client)
     node.start_process()
-    check_search(role_cluster)
+    wait_until(lambda: node.find_status(client)["status"]["search"]["loaded_segment_count"])
+    assert count_search_results(role_cluster) == 10
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="status does not require an owner for a shard"
-)
-def test_status_fails_or_searches_work_with_only_a_drained_node(role_cluster):
+def test_drained_node_is_a_substitute_while_no_other_runs(role_cluster):
     client, node, node_id = drain_first_node(role_cluster)
     stop_node(client, node)
     client.declare_node_destroyed(node_id)
-    if poll_condition(lambda: client.get_status()["state"] != "failing", 30):
-        check_search(role_cluster)
+    assert count_search_results(role_cluster) == 10
+    [blocker] = client.get_status()["search"]["blockers"]
+    assert f"{node_id} is drained and down" in blocker
+    role_cluster.start_node("search")
+    assert role_cluster.run_wait_replicated(role_cluster.nodes[0], 60)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="each drain forgets the nodes that are unlisted"
-)
 def test_declared_node_stays_drained_after_another_declaration(role_cluster):
     role_cluster.start_node("search")
     client, (coordinator, *nodes, _) = role_cluster.connect_client(), role_cluster.nodes
@@ -81,5 +72,6 @@ def test_declared_node_stays_drained_after_another_declaration(role_cluster):
         client.declare_node_destroyed(node_id)
         assert role_cluster.run_wait_replicated(coordinator, 60)
     nodes[0].start_process()
-    drained_ids = client.get_status()["search"]["drained_nodes"]
-    check_promise(node_ids[0] in drained_ids, f"{node_ids[0]} is not among {drained_ids}")
+    assert sorted(client.get_status()["search"]["drained_nodes"]) == sorted(node_ids)
+    client.cancel_drain(node_ids[1])
+    assert client.get_status()["search"]["drained_nodes"] == node_ids[:1]
