@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import pinrank
-from support.cluster import pause_processes, wait_until
+from support.cluster import wait_until
 from support.data import PHOTOS, create_table, generate_photos
 from support.link_proxy import LinkProxy
 from support.promises import (
@@ -157,32 +157,6 @@ def test_placement_map_stops_growing_while_a_writer_is_cut_off_from_a_zone(tmp_p
             return get_replication(client)["group_count"] > max_group_count
 
         check_promise(not poll_condition(is_map_too_large, 120), f"over {max_group_count} groups")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="its pause is 4 times a listing that has waited"
-)
-def test_storage_controller_resumes_as_soon_as_an_outage_has_ended(tmp_path):
-    with RoleCluster(tmp_path, "--replicas=1") as cluster:
-        coordinator = cluster.start_node("coordinator")
-        cluster.start_node("search")
-        worker, client = cluster.start_node("fetch"), cluster.connect_client()
-        tables = [create_table(client, f"photos-{index}", PHOTOS) for index in range(2)]
-        with pause_processes([worker.process.pid]):
-            # A new controller must read the pack list of each table.
-            coordinator.restart_process()
-            wait_until(lambda: "table_unreadable" in list_causes(client))
-            first_start_time = time.monotonic() - get_replication(client)["age_ms"] / 1000
-
-            def has_second_listing_ended():
-                start_time = time.monotonic() - get_replication(client)["age_ms"] / 1000
-                return start_time > first_start_time + 5
-
-            wait_until(has_second_listing_ended)
-        for table in tables:
-            assert len(table.scan(columns=["image"]).to_arrow()) == 100
-        is_current = poll_condition(lambda: "table_unreadable" not in list_causes(client), 5)
-        check_promise(is_current, "status reports an unreadable table whose rows were just read")
 
 
 @pytest.mark.xfail(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use pinrank_catalog::{FormatLevel, Revision};
 use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result, TableTag};
 use tokio::time::Instant;
@@ -42,7 +42,8 @@ pub(super) struct Inspection {
     undecided_file_ids: HashSet<FileId>,
     /// The workers with a file that an incomplete listing cannot prove live or dead.
     pub undecided_workers: HashSet<NodeId>,
-    pub listing_duration: Duration,
+    /// The time that the listing has computed, without its waits for the catalog and for files.
+    pub listing_cost: Duration,
     pub map: Arc<PlacementMap>,
     /// The replies of the workers that answered.
     pub reports: HashMap<NodeId, ReconcileReport>,
@@ -71,11 +72,11 @@ impl Inspection {
         let uploads = UploadListing::read(&context.catalog).await?;
         let drained_epoch =
             uploads.records.values().map(|record| record.epoch).fold(initial_epoch, Epoch::min);
+        let (listing, poll_duration) = measure_poll_duration(source.list_live_files()).await;
+        let LiveFileListing { file_lists, unreadable_files, may_omit_segments } = listing?;
         let start_time = Instant::now();
-        let LiveFileListing { file_lists, unreadable_files, may_omit_segments } =
-            source.list_live_files().await?;
         LiveIndex::update(index, file_lists.clone()).await?;
-        let listing_duration = start_time.elapsed();
+        let listing_cost = poll_duration + start_time.elapsed();
         let map = context.placement.refresh_map().await?;
         // A node of release 0.2.0 would not see a deferred deletion.
         let tags = unreadable_files.iter().map(|file| file.table_tag).collect::<Option<_>>();
@@ -91,7 +92,7 @@ impl Inspection {
             may_omit_segments,
             undecided_file_ids: HashSet::new(),
             undecided_workers: HashSet::new(),
-            listing_duration,
+            listing_cost,
             map,
             reports: HashMap::new(),
             disk_orphans: BTreeSet::new(),
@@ -337,6 +338,18 @@ impl Inspection {
         });
         calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
     }
+}
+
+/// Returns the output of `task`, and the total time of its polls.
+async fn measure_poll_duration<T>(mut task: impl Future<Output = T> + Unpin) -> (T, Duration) {
+    let mut duration = Duration::ZERO;
+    let output = future::poll_fn(|context| {
+        let start_time = Instant::now();
+        let poll = task.poll_unpin(context);
+        duration += start_time.elapsed();
+        poll
+    });
+    (output.await, duration)
 }
 
 /// Sends the digest of each group, and then the files of only those groups that differ. A group

@@ -28,7 +28,7 @@ const IDLE_INTERVALS: u32 = 60;
 struct RoundOutcome {
     report: RoundReport,
     has_pending_work: bool,
-    listing_duration: Duration,
+    listing_cost: Duration,
 }
 
 struct Controller<'a> {
@@ -63,7 +63,7 @@ async fn repeat_rounds(context: &Context, live_files: &dyn LiveFiles, sweeps: Sw
         live_index: Arc::default(),
     };
     let mut node_updates = context.nodes.clone();
-    let mut previous_listing_duration = Duration::ZERO;
+    let mut previous_listing_cost = Duration::ZERO;
     loop {
         let node_count = node_updates.borrow_and_update().len() as u32;
         let round_number = signals.started_round_count.fetch_add(1, Ordering::SeqCst) + 1;
@@ -73,15 +73,16 @@ async fn repeat_rounds(context: &Context, live_files: &dyn LiveFiles, sweeps: Sw
             .inspect_err(|error| tracing::warn!(%error, "a reconciliation round failed"))
             .ok();
         let is_busy = outcome.as_ref().is_none_or(|outcome| outcome.has_pending_work);
-        let listing_duration =
-            outcome.as_ref().map_or(Duration::ZERO, |outcome| outcome.listing_duration);
+        let last_listing_cost =
+            outcome.as_ref().map_or(Duration::ZERO, |outcome| outcome.listing_cost);
         let report = outcome.map(|outcome| (outcome.report, start_time));
         signals.last_round.send_replace((round_number, report));
 
         // The pause bounds the controller's share of a core, whatever the number of nodes and
-        // files. It uses the shorter of two listings, because one may have waited for a fault.
-        let listing_cost = listing_duration.min(previous_listing_duration);
-        previous_listing_duration = listing_duration;
+        // files. It uses the cheaper of two listings, because the first one indexes all files, and a
+        // stall of the process counts as a cost.
+        let listing_cost = last_listing_cost.min(previous_listing_cost);
+        previous_listing_cost = last_listing_cost;
         sleep(interval * node_count / 500 + listing_cost * 4).await;
         let period =
             interval.max(listing_cost) * if is_busy { BUSY_INTERVALS } else { IDLE_INTERVALS };
@@ -164,7 +165,7 @@ impl Controller<'_> {
                 .verify_ranges(context, suspect_ranges, &inspection.live_files)
                 .await,
         };
-        Ok(RoundOutcome { report, has_pending_work, listing_duration: inspection.listing_duration })
+        Ok(RoundOutcome { report, has_pending_work, listing_cost: inspection.listing_cost })
     }
 
     /// Logs the unreadable files that the previous round did not report.

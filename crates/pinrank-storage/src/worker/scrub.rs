@@ -11,6 +11,8 @@ use crate::context::Context;
 use crate::{StorageConfig, metrics};
 
 const INTERVALS_BETWEEN_PASSES: u32 = 60;
+/// A verification that has waited for a hung disk must not delay the next one by a multiple of that.
+const MAX_VERIFICATION_PAUSE: Duration = Duration::from_secs(10);
 
 /// The rate limit counts a file as at least this large, which also limits I/O operations.
 const MIN_FILE_COST_BYTES: u64 = 256 << 10;
@@ -64,8 +66,8 @@ pub(super) async fn verify_reported_files(context: &Context, worker: &Worker) {
         let file_id = worker.verification_queue.take_item().await;
         let start_time = Instant::now();
         verify_file(context, worker, file_id).await;
-        // False reports can occupy the disk for at most a fifth of the time.
-        tokio::time::sleep(start_time.elapsed() * 4).await;
+        // False reports can occupy a working disk for at most a fifth of the time.
+        tokio::time::sleep(MAX_VERIFICATION_PAUSE.min(start_time.elapsed() * 4)).await;
     }
 }
 

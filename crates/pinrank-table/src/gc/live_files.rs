@@ -1,10 +1,10 @@
 //! Lists every committed file for the storage controller.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
@@ -19,11 +19,15 @@ use crate::log::{CheckpointRecord, TableLog};
 use crate::segment::read_pack_lists;
 use crate::{Segment, SegmentRef, Tables};
 
+/// Changed tables are listed concurrently, so that their round trips and their waits for unreadable
+/// files overlap.
+const CONCURRENT_TABLE_COUNT: usize = 16;
+
 /// What earlier listings read, so that a listing reads only changed tables, and only their new
 /// log records and pack lists.
 #[derive(Default)]
 pub(crate) struct LiveFileCache {
-    tables: HashMap<TableId, TableFiles>,
+    tables: BTreeMap<TableId, TableFiles>,
     restores: RestoredFileCache,
 }
 
@@ -79,32 +83,28 @@ impl LiveFileCache {
         let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
         let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
         self.tables.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
-        for (&table_id, stamp) in table_ids.iter().zip(tables.read_stamps(&table_ids).await?) {
-            let table = self.tables.entry(table_id).or_default();
-            if let Some((_, lists)) = table.last_listing.as_ref().filter(|last| last.0 == stamp) {
-                all_files.file_lists.extend_from_slice(lists);
-                continue;
+        for &table_id in &table_ids {
+            self.tables.entry(table_id).or_default();
+        }
+        let stamps = tables.read_stamps(&Vec::from_iter(self.tables.keys().copied())).await?;
+        let mut updates = Vec::new();
+        for ((&table_id, table), stamp) in self.tables.iter_mut().zip(stamps) {
+            match table.last_listing.as_ref().filter(|last| last.0 == stamp) {
+                Some((_, lists)) => all_files.file_lists.extend_from_slice(lists),
+                None => updates.push((table_id, table, stamp)),
             }
-            let first_index = all_files.file_lists.len();
-            let log = tables.open_log(table_id);
-            let list_files = async {
-                let mut listing = table.list_files(&log, includes_packs).await?;
-                listing.file_lists.push(tables.list_history_files(table_id).await?.into());
-                Result::<_>::Ok(listing)
-            };
-            let listing = match list_files.await {
-                Err(error) if error.code == ErrorCode::DataCorrupted => {
-                    describe_damaged_key(&log, error).await
-                }
-                listing => listing?,
-            };
+        }
+        let updates = stream::iter(updates).map(|(table_id, table, stamp)| {
+            table.update_listing(tables, table_id, stamp, includes_packs).boxed()
+        });
+        let mut listings = updates.buffer_unordered(CONCURRENT_TABLE_COUNT).boxed();
+        while let Some(listing) = listings.try_next().await? {
             all_files.file_lists.extend(listing.file_lists);
-            let lists = &all_files.file_lists[first_index..];
-            table.last_listing = (listing.unreadable_files.is_empty() && stamp.has_head())
-                .then(|| (stamp, lists.to_vec()));
             all_files.unreadable_files.extend(listing.unreadable_files);
             all_files.may_omit_segments |= listing.may_omit_segments;
         }
+        // Blockers and `status` name these files, and must not change with the order of the replies.
+        all_files.unreadable_files.sort_by(|left, right| left.table.cmp(&right.table));
         all_files.file_lists.push(tables.list_dropped_blocklist_files().await?.into());
         all_files.file_lists.push(list_fingerprint_key_files(tables).await?.into());
         Ok(all_files)
@@ -128,6 +128,31 @@ async fn describe_damaged_key(log: &TableLog, error: Error) -> LiveFileListing {
 }
 
 impl TableFiles {
+    /// Lists the files of a table whose `stamp` was read before the call.
+    async fn update_listing(
+        &mut self,
+        tables: &Tables,
+        table_id: TableId,
+        stamp: TableStamp,
+        includes_packs: bool,
+    ) -> Result<LiveFileListing> {
+        let log = tables.open_log(table_id);
+        let list_files = async {
+            let mut listing = self.list_files(&log, includes_packs).await?;
+            listing.file_lists.push(tables.list_history_files(table_id).await?.into());
+            Result::<_>::Ok(listing)
+        };
+        let listing = match list_files.await {
+            Err(error) if error.code == ErrorCode::DataCorrupted => {
+                describe_damaged_key(&log, error).await
+            }
+            listing => listing?,
+        };
+        self.last_listing = (listing.unreadable_files.is_empty() && stamp.has_head())
+            .then(|| (stamp, listing.file_lists.clone()));
+        Ok(listing)
+    }
+
     async fn list_files(
         &mut self,
         log: &TableLog,

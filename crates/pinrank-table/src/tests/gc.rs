@@ -38,6 +38,21 @@ async fn shared_pack_lives_as_long_as_its_last_segment() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn listing_overlaps_the_round_trips_of_changed_tables() -> Result<()> {
+    let (cluster, table_count) = (Cluster::start(HEAD_ONLY).await?, 200);
+    for index in 1..table_count {
+        cluster.create_table(&format!("agency{index}"), HEAD_ONLY).await?;
+    }
+    // The delays of a request and its reply add up to `max_delay` on average.
+    let max_delay = Duration::from_millis(10);
+    let (node, _) = cluster.start_faulty_node(0, FaultConfig { max_delay, ..Default::default() });
+    let start_time = tokio::time::Instant::now();
+    assert_eq!(node.list_live_files().await?.unreadable_files, []);
+    assert!(start_time.elapsed() < max_delay * table_count, "{:?}", start_time.elapsed());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn report_counts_background_deletions_once() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     cluster.append_segment(1).await?;
