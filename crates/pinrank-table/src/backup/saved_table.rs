@@ -69,8 +69,10 @@ impl SavedTable {
         let mut auxiliary_files = BTreeSet::from_iter(tables.list_history_files(table_id).await?);
         let (mut checkpoints, mut segments, mut metadata_files) =
             <(Vec<_>, Vec<_>, Vec<_>)>::default();
-        for (&version, record) in view.checkpoints.range(..=base_version) {
-            if version == base_version || tags.iter().any(|tag| tag.version == version) {
+        for (&version, _) in view.checkpoints.range(..=base_version) {
+            if (version == base_version || tags.iter().any(|tag| tag.version == version))
+                && let Some(record) = table_log.read_checkpoints(&view, [version]).try_next().await?
+            {
                 let mut snapshot = record.read_snapshot(tables.storage()).await?;
                 snapshot.dropped_blobs = Default::default();
                 segments.extend(snapshot.list_segments());

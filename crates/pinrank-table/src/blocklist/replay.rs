@@ -47,11 +47,13 @@ impl Replay {
         let view = log.read_view().await?;
         let base_version = view.collector.base_version;
         let (mut start_version, mut error) = (None, create_collected_error());
-        for (&version, record) in view.checkpoints.range(base_version..).rev() {
+        let versions = view.checkpoints.range(base_version..).rev().map(|entry| *entry.0);
+        let mut checkpoints = log.read_checkpoints(&view, versions);
+        while let Some(record) = checkpoints.try_next().await? {
             match record.read_header(&log.storage).await {
                 Ok(snapshot) => {
                     self.blocklist = Blocklist::clone(&snapshot.blocklist);
-                    start_version = Some(version);
+                    start_version = Some(record.id.version);
                     break;
                 }
                 Err(read_error) => error = read_error,

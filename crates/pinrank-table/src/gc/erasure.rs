@@ -20,8 +20,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets watches and running reads pass a revision before its history is discarded.
 const HISTORY_DELAY: Duration = Duration::from_secs(2);
-/// A longer wait for the indexing of the history is reported as a blocker.
-const INDEXING_BLOCKER_DELAY: Duration = Duration::from_secs(10);
+/// A longer indexing of the history, or a longer collection, is reported as a blocker.
+const BLOCKER_DELAY: Duration = Duration::from_secs(10);
 
 /// The task that advances some erasures of one table.
 struct ErasureTask {
@@ -201,24 +201,16 @@ impl Tables {
         let min_floor = erasures.iter().map(|erasure| get_versions(erasure).1).fold(0, u64::max);
         let log = self.open_log(erasures[0].status.table_id);
         // No version expires before it is indexed, which takes minutes after a bulk load.
-        let mut indexing = Box::pin(self.index_history(log.table_id(), min_floor));
-        match timeout(INDEXING_BLOCKER_DELAY, &mut indexing).await {
-            Ok(outcome) => outcome?,
-            Err(_) => {
-                let blocker = format!("the history up to version {min_floor} is being indexed");
-                let record_blocker = async {
-                    for erasure in erasures.iter_mut() {
-                        erasure
-                            .update(self.catalog(), erasure.stage, vec![blocker.clone()])
-                            .await?;
-                    }
-                    Ok::<_, Error>(())
-                };
-                let (indexed, recorded) = tokio::join!(indexing, record_blocker);
-                indexed.and(recorded)?;
-            }
-        }
-        let (view, floor) = self.expire_versions(&log, head_version, min_floor).await?;
+        let blocker = format!("the history up to version {min_floor} is being indexed");
+        let indexing = Box::pin(self.index_history(log.table_id(), min_floor));
+        self.run_with_blockers(indexing, erasures, async { Ok(vec![blocker]) }).await?;
+        let list_blockers = async {
+            let blockers = list_protections(&log.read_view().await?, min_floor, min_floor);
+            let blocker = format!("the versions before {min_floor} are being collected");
+            Ok(if blockers.is_empty() { vec![blocker] } else { blockers })
+        };
+        let expiry = Box::pin(self.expire_versions(&log, head_version, min_floor));
+        let (view, floor) = self.run_with_blockers(expiry, erasures, list_blockers).await?;
         // A version never regains protection. So if `view` shows none for the old versions, no
         // restore of them can follow it. A restore from its head has changed nothing, or will be in
         // the next view.
@@ -240,6 +232,27 @@ impl Tables {
             erasure.update(self.catalog(), stage, blockers).await?;
         }
         Ok(())
+    }
+
+    /// Runs `step`, and gives the `erasures` the result of `blockers` if it is slow.
+    async fn run_with_blockers<T>(
+        &self,
+        mut step: impl Future<Output = Result<T>> + Unpin,
+        erasures: &mut [Erasure],
+        blockers: impl Future<Output = Result<Vec<String>>>,
+    ) -> Result<T> {
+        if let Ok(outcome) = timeout(BLOCKER_DELAY, &mut step).await {
+            return outcome;
+        }
+        let record_blockers = async {
+            let blockers = blockers.await?;
+            for erasure in erasures {
+                erasure.update(self.catalog(), erasure.stage, blockers.clone()).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let (outcome, recording) = tokio::join!(step, record_blockers);
+        outcome.and_then(|value| recording.map(|()| value))
     }
 
     /// Finishes the erasures whose files are on no disk and in no cache, oldest first.

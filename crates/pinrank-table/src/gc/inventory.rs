@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_catalog::Revision;
 use pinrank_core::{Error, FileId, FileRef, Result};
 
 use super::view::TableView;
@@ -42,10 +43,20 @@ impl References {
     }
 }
 
+/// The files that hold one checkpoint.
+pub(super) struct CheckpointFiles {
+    /// The modification revision of its catalog key.
+    revision: Revision,
+    pub payload_file: Option<FileRef>,
+    pub base_files: Vec<FileRef>,
+}
+
 /// Every committed file of a table that is not in a committed plan is reachable from here.
 #[derive(Default)]
 pub(super) struct Inventory {
     pub checkpoints: BTreeMap<u64, References>,
+    /// Has all checkpoints of the last view, also those that `checkpoints` omits.
+    pub checkpoint_files: BTreeMap<u64, CheckpointFiles>,
     /// The log records after the base version that reference a file.
     pub records: BTreeMap<u64, References>,
     /// Every log record up to this version has been read without an error.
@@ -54,7 +65,7 @@ pub(super) struct Inventory {
 
 impl Inventory {
     /// Catches up with `view`, which must not be older than the view of an earlier call.
-    /// Checkpoints after `max_checkpoint_version` are omitted.
+    /// The references of checkpoints after `max_checkpoint_version` are omitted.
     pub async fn refresh(
         &mut self,
         log: &TableLog,
@@ -87,18 +98,38 @@ impl Inventory {
                 self.last_read_version = version;
             }
         }
-        self.checkpoints.retain(|version, _| {
-            *version <= max_checkpoint_version && view.checkpoints.contains_key(version)
-        });
-        for (&version, record) in view.checkpoints.range(..=max_checkpoint_version) {
-            if needs_read(self.checkpoints.get(&version)) {
+        self.refresh_checkpoints(log, view, max_checkpoint_version).await
+    }
+
+    /// Reads only the values that no earlier call has read, so a failed call keeps its progress.
+    async fn refresh_checkpoints(
+        &mut self,
+        log: &TableLog,
+        view: &TableView,
+        max_version: u64,
+    ) -> Result<()> {
+        let Self { checkpoints, checkpoint_files, .. } = self;
+        checkpoint_files.retain(|version, files| view.checkpoints.get(version) == Some(&files.revision));
+        checkpoints
+            .retain(|version, _| *version <= max_version && checkpoint_files.contains_key(version));
+        let versions = Vec::from_iter(view.checkpoints.keys().copied().filter(|version| {
+            !checkpoint_files.contains_key(version)
+                || *version <= max_version && needs_read(checkpoints.get(version))
+        }));
+        let mut records = log.read_checkpoints(view, versions.clone()).zip(stream::iter(versions));
+        while let Some((record, version)) = records.next().await {
+            let record = record?;
+            let payload_file = record.payload.get_file();
+            if version <= max_version {
                 let snapshot = record.read_outline(&log.storage).await;
                 let lists = snapshot.map(|snapshot| {
                     (snapshot.list_segments(), snapshot.list_auxiliary_files().collect())
                 });
-                self.checkpoints
-                    .insert(version, References::new(record.payload.get_file(), lists)?);
+                checkpoints.insert(version, References::new(payload_file, lists)?);
             }
+            let (revision, base_files) =
+                (view.checkpoints[&version], record.list_base_files().collect());
+            checkpoint_files.insert(version, CheckpointFiles { revision, payload_file, base_files });
         }
         Ok(())
     }

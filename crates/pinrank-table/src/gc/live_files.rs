@@ -15,7 +15,7 @@ use super::view::TableView;
 use crate::backup::RestoredFileCache;
 use crate::commit::list_fingerprint_key_files;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
-use crate::log::{CheckpointRecord, TableLog};
+use crate::log::TableLog;
 use crate::segment::read_pack_lists;
 use crate::{Segment, SegmentRef, Tables};
 
@@ -187,7 +187,7 @@ impl TableFiles {
     ) -> Result<LiveFileListing> {
         // A checkpoint after the base version has no segment that the base and the log lack.
         self.inventory.refresh(log, view, view.collector.base_version).await?;
-        let Inventory { checkpoints, records, .. } = &self.inventory;
+        let Inventory { checkpoints, checkpoint_files, records, .. } = &self.inventory;
         let references = Vec::from_iter(checkpoints.values().chain(records.values()));
         let segments = collect_segments(&references).await;
         let describe_failure = |file: FileRef, error: Error| UnreadableFile {
@@ -221,8 +221,8 @@ impl TableFiles {
             .chain(segments.values().filter_map(|segment| segment.pack_list))
             .chain(collect_auxiliary_files(&references))
             .chain(records.values().filter_map(|record| record.payload_file))
-            .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
-            .chain(view.checkpoints.values().flat_map(CheckpointRecord::list_base_files))
+            .chain(checkpoint_files.values().filter_map(|files| files.payload_file))
+            .chain(checkpoint_files.values().flat_map(|files| &files.base_files).copied())
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
         let packs = self.pack_lists.values().map(|(_, packs)| packs.clone());
         Ok(LiveFileListing {

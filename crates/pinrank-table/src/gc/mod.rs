@@ -1,8 +1,9 @@
 //! Garbage collection.
 //!
 //! A collection raises the floor, waits briefly for range leases to follow it, and checkpoints the
-//! protected versions that the trimmed log could no longer build. Then it reads the table at one
-//! revision, plans, and sweeps. A stale plan is safe because protection is never regained.
+//! protected versions that the trimmed log could no longer build. The log is trimmed only up to the
+//! first one without a checkpoint. Then it reads the table at one revision, plans, and sweeps. A
+//! stale plan is safe because protection is never regained.
 
 mod caches;
 mod erasure;
@@ -42,6 +43,9 @@ use crate::{SnapshotSelector, TableSelector, Tables, metrics};
 
 /// How long a collection waits for running requests to release versions below the floor.
 const RANGE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The next step reads the leases again, and omits the versions of those that have ended.
+const MAX_CHECKPOINTS_PER_STEP: usize = 128;
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -243,6 +247,8 @@ impl Tables {
         let planner = self.inner.collectors.0.get_with(log.table_id(), Arc::default);
         let mut planner = planner.lock().await;
         let mut view = log.read_view().await?;
+        // It is fixed, so that leases which end during the collection cannot prolong it.
+        let last_checkpoint_version = view.find_last_checkpoint_version(self.clock().now_ms());
         loop {
             // A drop ends the protection of all versions. Only `collect_dropped_table` may delete
             // them, because it has copied their bars.
@@ -253,7 +259,7 @@ impl Tables {
             if view.collector.base_version >= floor {
                 view.first_protected_version = view.collector.base_version;
             }
-            let result = self.take_step(log, &view, &mut planner).await;
+            let result = self.take_step(log, &view, last_checkpoint_version, &mut planner).await;
             if result == Ok(false) {
                 return Ok(view);
             }
@@ -270,13 +276,16 @@ impl Tables {
         &self,
         log: &TableLog,
         view: &TableView,
+        last_checkpoint_version: u64,
         planner: &mut Planner,
     ) -> Result<bool> {
         if let Some(sweep) = view.collector.sweep.clone() {
             log.run_sweep(view, sweep).await?;
             return Ok(true);
         }
-        let missing_versions = view.list_missing_checkpoints();
+        let mut missing_versions = view.list_missing_checkpoints();
+        missing_versions.retain(|&version| version <= last_checkpoint_version);
+        missing_versions.truncate(MAX_CHECKPOINTS_PER_STEP);
         for &version in &missing_versions {
             let snapshot = self.open_cache(log.table_id()).await?.get_version(version).await?;
             log.write_checkpoint(snapshot).await?;
@@ -310,12 +319,11 @@ async fn wait_for_range_leases(log: &TableLog, floor: u64) -> Result<()> {
 /// Describes what protects a version that has a segment which a later commit removed.
 async fn list_blockers(log: &TableLog, view: &TableView, floor: u64) -> Result<Vec<String>> {
     let head_version = view.head_version;
-    let head_summary = match view.checkpoints.get(&head_version) {
-        Some(checkpoint) => Some(checkpoint.summary.clone()),
-        None => {
-            let mut records = log.read_records(head_version..=head_version, Some(view.revision));
-            records.try_next().await?.map(|record| record.summary)
-        }
+    let head_summary = if view.checkpoints.contains_key(&head_version) {
+        log.read_checkpoints(view, [head_version]).try_next().await?.map(|record| record.summary)
+    } else {
+        let mut records = log.read_records(head_version..=head_version, Some(view.revision));
+        records.try_next().await?.map(|record| record.summary)
     };
     let removal_version = head_summary.map_or(0, |summary| summary.last_removal_version);
     let mut blockers = list_protections(view, removal_version, floor);

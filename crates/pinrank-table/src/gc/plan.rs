@@ -8,7 +8,7 @@ use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::packs::{DeadPacks, find_dead_packs};
 use super::view::TableView;
 use crate::Tables;
-use crate::log::{CheckpointRecord, TableLog};
+use crate::log::TableLog;
 
 /// Deleting a checkpoint is one of a transaction's 128 operations. The rest wait for the next plan.
 const MAX_DELETED_CHECKPOINTS: usize = 100;
@@ -45,7 +45,7 @@ impl Planner {
             return Ok(None);
         }
         self.inventory.refresh(log, view, base_version).await?;
-        let Inventory { checkpoints, records, .. } = &self.inventory;
+        let Inventory { checkpoints, checkpoint_files, records, .. } = &self.inventory;
 
         // Every protected version consists of a remaining checkpoint and of remaining log records.
         let (mut dead, mut live) = (Vec::new(), Vec::new());
@@ -70,9 +70,9 @@ impl Planner {
         files.extend(&collect_auxiliary_files(&dead) - &collect_auxiliary_files(&live));
 
         let list_base_files = |is_dead| -> HashSet<_> {
-            let records = (view.checkpoints.values())
-                .filter(|record| checkpoint_versions.contains(&record.id.version) == is_dead);
-            records.flat_map(CheckpointRecord::list_base_files).collect()
+            let files = (checkpoint_files.iter())
+                .filter(|(version, _)| checkpoint_versions.contains(version) == is_dead);
+            files.flat_map(|(_, files)| &files.base_files).copied().collect()
         };
         let base_files = &list_base_files(true) - &list_base_files(false);
         let deletes_base = !base_files.is_empty();

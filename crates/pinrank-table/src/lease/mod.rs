@@ -19,9 +19,9 @@ use pinrank_core::{Error, ErrorCode, LeaseId};
 
 pub(crate) use self::exact::LeaseCache;
 pub use self::exact::{MAX_LEASE_TTL, MIN_LEASE_TTL};
-pub(crate) use self::hold::Hold;
 #[cfg(test)]
 pub(crate) use self::hold::Holder;
+pub(crate) use self::hold::{Hold, LeaseTerms};
 pub use self::owner::{LeaseRequester, REVOKED_TOKEN_PREFIX};
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, Registration, decode_first_version};

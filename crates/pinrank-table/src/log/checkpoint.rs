@@ -1,5 +1,6 @@
 //! Stored snapshots, which bound the length of a log replay.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,6 +26,9 @@ const MAX_CHECKPOINT_INTERVAL: u64 = 8192;
 
 /// Larger checkpoints are written less often, so that they add at most this much to each commit.
 const CHECKPOINT_BYTES_PER_VERSION: u64 = 8 << 10;
+
+/// The search for a checkpoint lists all earlier keys only if they are at most this many.
+const MAX_LISTED_KEY_COUNT: usize = 32;
 
 /// The catalog value of a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,7 +106,7 @@ impl Tables {
     pub async fn write_checkpoint_if_due(&self, name: &str) -> Result<()> {
         let head = self.read_head(name).await?;
         let log = self.open_log(head.table_id);
-        let (last_version, last_file) = match log.find_checkpoint(u64::MAX).await? {
+        let (last_version, last_file) = match log.find_checkpoint(head.version).await? {
             Some(record) => (record.id.version, record.payload.get_file()),
             None => (0, None),
         };
@@ -118,15 +122,40 @@ impl Tables {
 impl TableLog {
     /// Returns the newest checkpoint at or before `max_version`.
     pub async fn find_checkpoint(&self, max_version: u64) -> Result<Option<CheckpointRecord>> {
-        let end = self.keys.checkpoint_key(max_version) + "\0";
-        let query = RangeQuery::new(KeyRange::new(self.keys.checkpoint_prefix(), end));
         loop {
-            let listing = self.catalog.read_range(query.clone().with_keys_only()).await?;
-            let Some(newest) = listing.entries.last() else { return Ok(None) };
-            if let Some(entry) = self.catalog.get(&newest.key).await? {
+            let Some(key) = self.find_checkpoint_key(max_version).await? else { return Ok(None) };
+            if let Some(entry) = self.catalog.get(&key).await? {
                 return CheckpointRecord::decode(&entry).map(Some);
             }
         }
+    }
+
+    /// The catalog lists only forward. So among many keys, this searches growing ranges of versions
+    /// that end at `max_version`, all at one revision.
+    async fn find_checkpoint_key(&self, max_version: u64) -> Result<Option<String>> {
+        let query = self.create_checkpoint_query(0..=max_version).with_limit(MAX_LISTED_KEY_COUNT);
+        let mut listing = self.catalog.read_range(query).await?;
+        let (revision, mut version_count) = (listing.revision, MAX_LISTED_KEY_COUNT as u64);
+        while listing.key_count > listing.entries.len() as u64 {
+            let first_version = max_version.saturating_sub(version_count);
+            let query = self.create_checkpoint_query(first_version..=max_version);
+            let last_keys = self.catalog.read_range(query.with_revision(revision)).await?;
+            if !last_keys.entries.is_empty() || first_version == 0 {
+                listing = last_keys;
+            }
+            version_count = version_count.saturating_mul(32);
+        }
+        Ok(listing.entries.pop().map(|entry| entry.key))
+    }
+
+    async fn has_later_checkpoint(&self, version: u64) -> Result<bool> {
+        let query = self.create_checkpoint_query(version + 1..=u64::MAX).with_limit(1);
+        Ok(!self.catalog.read_range(query).await?.entries.is_empty())
+    }
+
+    fn create_checkpoint_query(&self, versions: RangeInclusive<u64>) -> RangeQuery {
+        let [start, end] = [versions.start(), versions.end()].map(|&it| self.keys.checkpoint_key(it));
+        RangeQuery::new(KeyRange::new(start, end + "\0")).with_keys_only()
     }
 
     /// Tries to store `snapshot`, unless it has a checkpoint or is no longer protected. The guard is
@@ -199,8 +228,7 @@ impl TableLog {
         // An older version, such as a leased one, would pass its base on to no later checkpoint.
         let is_due = 2 * change_bytes >= base_bytes
             || 2 * estimated_bytes < base.estimated_bytes
-            || delta_bytes >= base_bytes
-                && self.find_checkpoint(u64::MAX).await?.is_some_and(|last| last.id == id);
+            || delta_bytes >= base_bytes && !self.has_later_checkpoint(id.version).await?;
         let base = CheckpointBase { delta_bytes, ..base };
         Ok((!is_due).then(|| (bytes, base, self.keys.checkpoint_key(id.version))))
     }
