@@ -60,8 +60,10 @@ impl Tables {
             |version: u64| version >= first_version || held_versions.contains(&version);
         let trimmed = view.checkpoints.range(..=view.collector.base_version).map(|entry| *entry.0);
         let trimmed = log.read_checkpoints(&view, trimmed);
-        let mut versions: Vec<_> =
-            trimmed.map_ok(|record| describe_version(record.id, &record.summary)).try_collect().await?;
+        let mut versions: Vec<_> = trimmed
+            .map_ok(|record| describe_version(record.id, &record.summary))
+            .try_collect()
+            .await?;
         let logged_versions = view.collector.base_version + 1..=view.head_version;
         let mut records = log.read_records(logged_versions, Some(view.revision));
         while let Some(record) = records.try_next().await? {

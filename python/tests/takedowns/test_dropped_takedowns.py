@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from support.cluster import BINARY_PATH, Cluster, wait_until
+from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
 from support.commands import Importer, create_rows
 
 
@@ -162,6 +162,45 @@ def test_many_takedowns_survive_a_drop_and_a_restart(tmp_path, is_readable):
             for path, data in contents.items():
                 path.write_bytes(data)
         assert list_ids(restore_table(importer, "", "first")) == [0, 1]
+
+
+def test_erasure_waits_for_the_files_of_a_dropped_source(tmp_path):
+    store, image = tmp_path / "cluster/store", b"the image of the erased row"
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        client = cluster.connect_client()
+        importer = Importer(cluster, client, "photos", tmp_path)
+        rows = [{"id": 1, "embedding": [1.0, 0.0], "image": image}]
+        table = client.create_table(
+            "photos", rows, vector_column="embedding", blob_columns=["image"]
+        )
+        table.take_down(range(3, 60_000))
+        table.compact()
+        table.set_retention(versions=1, seconds=0)
+        table.collect_garbage()
+        importer.run_command("export", "photos", "first")
+        cluster.kill_processes()
+        for path in store.glob("files/*"):
+            if path.read_bytes().startswith(b"PRBR"):
+                path.write_bytes(bytes(path.stat().st_size))
+        cluster.start_processes()
+        client = importer.client = cluster.connect_client()
+        importer.environment |= cluster.get_environment()
+        client.drop_table("photos")
+        table = restore_table(importer, "", "first")
+        erasure_id = table.erase([1])["erasure_id"]
+
+        def get_blocked_status():
+            status = table.describe_erasure(erasure_id)
+            is_blocked = any("dropped table 'photos'" in text for text in status["blockers"])
+            return (is_blocked or status["state"] == "finished") and status
+
+        assert wait_until(get_blocked_status)["state"] == "deleting"
+        [dropped_table] = list_dropped_tables(importer)
+        importer.run_command(
+            "table", "discard-takedowns", "photos", dropped_table["table_id"], "--yes"
+        )
+        table.wait_for_erasure(erasure_id, timeout_seconds=120)
+        assert find_files([store], image) == []
 
 
 def test_takedowns_of_several_partitions_are_checked_before_any_is_restored(tmp_path):

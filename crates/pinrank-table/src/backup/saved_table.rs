@@ -71,7 +71,8 @@ impl SavedTable {
             <(Vec<_>, Vec<_>, Vec<_>)>::default();
         for (&version, _) in view.checkpoints.range(..=base_version) {
             if (version == base_version || tags.iter().any(|tag| tag.version == version))
-                && let Some(record) = table_log.read_checkpoints(&view, [version]).try_next().await?
+                && let Some(record) =
+                    table_log.read_checkpoints(&view, [version]).try_next().await?
             {
                 let mut snapshot = record.read_snapshot(tables.storage()).await?;
                 snapshot.dropped_blobs = Default::default();

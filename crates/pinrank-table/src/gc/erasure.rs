@@ -264,9 +264,10 @@ impl Tables {
         let revisions = erasures.iter().filter_map(get_revision).collect();
         let Some(first) = erasures.first() else { return Ok(()) };
         let storage = &self.storage().for_table(first.status.table_id);
-        let blockers = self.list_restore_blockers(first.status.table_id).await?;
+        let mut blockers = self.list_restore_blockers(first.status.table_id).await?;
+        blockers.extend(self.list_dropped_table_blockers(first.status.table_id).await?);
         if !blockers.is_empty() {
-            // The erasures must then also wait for the uploads that the restore has begun by now.
+            // The erasures must then also wait for the uploads that have begun by now.
             let revision = self.catalog().get_revision().await?;
             for erasure in erasures {
                 let stage = Stage::Deleting { revision };

@@ -109,7 +109,8 @@ impl Inventory {
         max_version: u64,
     ) -> Result<()> {
         let Self { checkpoints, checkpoint_files, .. } = self;
-        checkpoint_files.retain(|version, files| view.checkpoints.get(version) == Some(&files.revision));
+        checkpoint_files
+            .retain(|version, files| view.checkpoints.get(version) == Some(&files.revision));
         checkpoints
             .retain(|version, _| *version <= max_version && checkpoint_files.contains_key(version));
         let versions = Vec::from_iter(view.checkpoints.keys().copied().filter(|version| {
@@ -129,7 +130,8 @@ impl Inventory {
             }
             let (revision, base_files) =
                 (view.checkpoints[&version], record.list_base_files().collect());
-            checkpoint_files.insert(version, CheckpointFiles { revision, payload_file, base_files });
+            checkpoint_files
+                .insert(version, CheckpointFiles { revision, payload_file, base_files });
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
@@ -87,24 +87,29 @@ impl LiveFileCache {
             self.tables.entry(table_id).or_default();
         }
         let stamps = tables.read_stamps(&Vec::from_iter(self.tables.keys().copied())).await?;
-        let mut updates = Vec::new();
+        let (mut listings, mut updates) = (BTreeMap::new(), Vec::new());
         for ((&table_id, table), stamp) in self.tables.iter_mut().zip(stamps) {
-            match table.last_listing.as_ref().filter(|last| last.0 == stamp) {
-                Some((_, lists)) => all_files.file_lists.extend_from_slice(lists),
-                None => updates.push((table_id, table, stamp)),
+            if let Some((_, lists)) = table.last_listing.as_ref().filter(|last| last.0 == stamp) {
+                let listing = LiveFileListing { file_lists: lists.clone(), ..Default::default() };
+                listings.insert(table_id, listing);
+            } else {
+                updates.push((table_id, table, stamp));
             }
         }
         let updates = stream::iter(updates).map(|(table_id, table, stamp)| {
-            table.update_listing(tables, table_id, stamp, includes_packs).boxed()
+            let update = table.update_listing(tables, table_id, stamp, includes_packs);
+            update.map_ok(move |listing| (table_id, listing)).boxed()
         });
-        let mut listings = updates.buffer_unordered(CONCURRENT_TABLE_COUNT).boxed();
-        while let Some(listing) = listings.try_next().await? {
+        let mut updates = updates.buffer_unordered(CONCURRENT_TABLE_COUNT).boxed();
+        while let Some((table_id, listing)) = updates.try_next().await? {
+            listings.insert(table_id, listing);
+        }
+        // Blockers and `status` name the unreadable files, so their order must not vary.
+        for listing in listings.into_values() {
             all_files.file_lists.extend(listing.file_lists);
             all_files.unreadable_files.extend(listing.unreadable_files);
             all_files.may_omit_segments |= listing.may_omit_segments;
         }
-        // Blockers and `status` name these files, and must not change with the order of the replies.
-        all_files.unreadable_files.sort_by(|left, right| left.table.cmp(&right.table));
         all_files.file_lists.push(tables.list_dropped_blocklist_files().await?.into());
         all_files.file_lists.push(list_fingerprint_key_files(tables).await?.into());
         Ok(all_files)

@@ -191,14 +191,45 @@ impl Tables {
 
     async fn collect_each_dropped_table(&self) -> Result<()> {
         let mut outcome = Ok(());
+        for table_id in self.list_uncollected_tables().await? {
+            outcome = self.collect_dropped_table(table_id).await.and(outcome);
+        }
+        outcome
+    }
+
+    /// Lists the dropped tables that may still have files without a tombstone.
+    async fn list_uncollected_tables(&self) -> Result<Vec<TableId>> {
+        let mut table_ids = Vec::new();
         for entry in self.catalog().list(REGISTRY_PREFIX).await?.entries {
             let is_dropped: bool = entry.decode()?;
             if is_dropped {
-                outcome =
-                    self.collect_dropped_table(parse_key_suffix(&entry.key)?).await.and(outcome);
+                table_ids.push(parse_key_suffix(&entry.key)?);
             }
         }
-        outcome
+        Ok(table_ids)
+    }
+
+    /// Describes the dropped tables whose remaining files may hold rows of table `table_id`: its
+    /// sources, its copies, and the other copies of its sources.
+    async fn list_dropped_table_blockers(&self, table_id: TableId) -> Result<Vec<String>> {
+        let (mut dropped_ids, mut blockers) = (self.list_uncollected_tables().await?, Vec::new());
+        dropped_ids.retain(|&id| id != table_id);
+        if dropped_ids.is_empty() {
+            return Ok(blockers);
+        }
+        let mut sources = self.read_stored_lineage(table_id).await?.0.sources;
+        sources.insert(table_id, 0);
+        for id in dropped_ids {
+            if self.read_stored_lineage(id).await?.0.is_related(id, &sources) {
+                let name = self.find_table_name(id).await?.unwrap_or_else(|| id.to_string());
+                blockers.push(format!(
+                    "the files of dropped table '{name}' with ID {id} may hold the rows. If they \
+                     remain, repair the files of its takedowns, finalize the upgrade, or run \
+                     `pinrank table discard-takedowns {name} {id}`"
+                ));
+            }
+        }
+        Ok(blockers)
     }
 
     async fn collect_dropped_table(&self, table_id: TableId) -> Result<()> {

@@ -116,7 +116,8 @@ impl TableLog {
 
     async fn list_checkpoints(&self, revision: Revision) -> Result<BTreeMap<u64, Revision>> {
         let query = RangeQuery::new(KeyRange::prefix(self.keys.checkpoint_prefix()));
-        let listing = self.catalog.read_range(query.with_revision(revision).with_keys_only()).await?;
+        let listing =
+            self.catalog.read_range(query.with_revision(revision).with_keys_only()).await?;
         let entries = listing.entries.iter();
         entries.map(|entry| Ok((parse_key_suffix(&entry.key)?, entry.mod_revision))).collect()
     }

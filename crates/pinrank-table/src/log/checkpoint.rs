@@ -154,7 +154,8 @@ impl TableLog {
     }
 
     fn create_checkpoint_query(&self, versions: RangeInclusive<u64>) -> RangeQuery {
-        let [start, end] = [versions.start(), versions.end()].map(|&it| self.keys.checkpoint_key(it));
+        let [start, end] =
+            [versions.start(), versions.end()].map(|&it| self.keys.checkpoint_key(it));
         RangeQuery::new(KeyRange::new(start, end + "\0")).with_keys_only()
     }
 

@@ -10,10 +10,7 @@ use pinrank_storage::LiveFiles;
 use rand::prelude::*;
 
 use super::fixture::*;
-use crate::{
-    LogEntry, MAX_LEASE_TTL, Patch, PatchEdit, PatchValues, PayloadFormat, Snapshot,
-    SnapshotSelector, Tables,
-};
+use crate::{LogEntry, Patch, PatchEdit, PatchValues, PayloadFormat, Snapshot, Tables};
 
 /// Commits `segment_count` segments with 80 kB of deletion bitmap each, and collects the table.
 async fn start_cluster(level: FormatLevel, segment_count: usize) -> Result<Cluster> {
@@ -36,18 +33,17 @@ async fn list_live_files(node: &Tables) -> Result<HashSet<FileRef>> {
 }
 
 /// Returns the bytes in new files and in catalog values of 20 collections, each after 10 deletes and
-/// with a lease on another version.
+/// with a tag on another version.
 async fn measure_checkpoint_bytes(level: FormatLevel, segment_count: usize) -> Result<u64> {
     let cluster = start_cluster(level, segment_count).await?;
     let (node, mut rng) = (&cluster.node, StdRng::seed_from_u64(0));
     let (mut seen_files, mut byte_count) = (list_live_files(node).await?, 0);
-    for _ in 0..20 {
+    for round in 0..20 {
         for index in 0..10 {
             let position = 10 * rng.random_range(0..SEGMENT_ROW_COUNT / 10) + 1;
             cluster.delete_rows(rng.random_range(0..segment_count), [position]).await?;
             if index == 5 {
-                let pin = node.pin(TABLE, SnapshotSelector::Latest).await?;
-                node.grant_lease(&pin, MAX_LEASE_TTL).await?;
+                node.create_tag(TABLE, &format!("tag{round}"), None).await?;
             }
         }
         node.collect_garbage(TABLE).await?;

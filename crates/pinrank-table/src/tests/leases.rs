@@ -9,6 +9,7 @@ use pinrank_core::ErrorCode::{
 use pinrank_core::Result;
 use pinrank_core::api::Retention;
 
+use super::expiry::lease_head;
 use super::fixture::*;
 use crate::SnapshotSelector::{Latest, Lease, Tag, Version};
 use crate::keys::TableKeys;
@@ -164,6 +165,39 @@ async fn leased_snapshot_survives_collection_until_the_lease_expires() -> Result
     assert_error_code(node.renew_lease(lease).await, LeaseLost);
     assert_error_code(node.pin(TABLE, Version(2)).await, SnapshotExpired);
     assert_eq!(cluster.node.collect_garbage(TABLE).await?.deleted_file_count, 3);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_leased_versions_stay_in_the_log_until_their_leases_are_old() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let (node, mut leases) = (&cluster.node, Vec::new());
+    for _ in 0..100 {
+        cluster.replace_segments().await?;
+        leases.push(lease_head(node, MAX_LEASE_TTL).await?);
+        cluster.replace_segments().await?;
+    }
+    let prefix = TableKeys(node.read_head(TABLE).await?.table_id).checkpoint_prefix();
+    // Each replacement has 3 files. Those of the unleased versions in the log remain.
+    let phases = [(0, 0, 16, 185), (10, 0, 16, 165), (10, 600, 91, 91)];
+    for (first_index, wait_seconds, checkpoint_count, version_count) in phases {
+        for &lease in &leases[..first_index] {
+            node.release_lease(lease).await?;
+        }
+        sleep_seconds(wait_seconds + 1).await;
+        node.collect_garbage(TABLE).await?;
+        assert_eq!(cluster.measure_catalog(&prefix).await?.0, checkpoint_count);
+        assert_eq!(cluster.assert_no_orphans().await?, 3 * version_count);
+        for (&lease, version) in leases.iter().zip((2..).step_by(2)).skip(first_index) {
+            let pin = cluster.start_node().pin(TABLE, Lease(lease)).await?;
+            assert_eq!(pin.snapshot().id.version, version);
+            assert!(cluster.has_all_files(pin.snapshot()).await?);
+        }
+    }
+    let log = node.open_log(node.read_head(TABLE).await?.table_id);
+    for (max_version, expected) in [(21, None), (151, Some(150)), (u64::MAX, Some(201))] {
+        assert_eq!(log.find_checkpoint(max_version).await?.map(|it| it.id.version), expected);
+    }
     Ok(())
 }
 
