@@ -1,5 +1,6 @@
 """Erasure, checked by searching every file of the cluster for the rows' bytes."""
 
+import itertools
 import json
 import subprocess
 import threading
@@ -242,3 +243,29 @@ def test_flight_and_http_erase_for_admins_only(cluster, client, stock_client, ta
     for erasure in [response.json(), stock_client.call_action("erase", table=table.name, ids=[1])]:
         assert table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=120)["row_count"] == 1
     assert get_ids(table.get([0, 1, 2]).to_arrow()) == [0]
+
+
+def test_erasure_of_a_lifted_id_finishes_beside_merges_that_name_it(replicated_cluster):
+    rows = PHOTOS.select(["id", "embedding", "caption"])
+    table = create_table(replicated_cluster.connect_client(), "photos", rows)
+    old_caption, stop_event = "a caption from before the erasure", threading.Event()
+    table.merge({"id": [7, 8], "caption": [old_caption, "kept"]})
+
+    def merge_until_stopped(writer_index):
+        for count in itertools.count():
+            if stop_event.is_set():
+                return
+            captions = [None, f"{writer_index}-{count}", None]
+            table.merge({"id": [7, 9, 10], "caption": captions})
+
+    with ThreadPoolExecutor(12) as pool:
+        merges = [pool.submit(merge_until_stopped, index) for index in range(12)]
+        try:
+            erasure = table.erase([7])
+            table.lift_takedown([7])
+            table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=120)
+        finally:
+            stop_event.set()
+    for merge in merges:
+        merge.result()
+    assert_erased(replicated_cluster, table, erasure, [old_caption.encode()])

@@ -4,12 +4,15 @@
 //! values in the catalog cannot be deleted, so the remaining ones get a new key.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
+use arrow::row::{RowConverter, SortField};
 use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, Result, RowIds};
 
 use super::{MAX_ROUND_COUNT, PurgeStep, create_round_limit_error};
@@ -23,6 +26,8 @@ use crate::{
 const CONCURRENT_READ_COUNT: usize = 8;
 /// The number of files that one commit replaces.
 const MAX_JOB_FILE_COUNT: usize = 16;
+/// The rounds after this one replace only its files and their copies. Usually it is not reached.
+const SOURCE_ROUND: usize = 2;
 const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 /// Several times the patches of a table's head.
 const MAX_CACHED_FILE_COUNT: u64 = 256 << 10;
@@ -36,6 +41,34 @@ impl ConfinedFiles {
         let builder = moka::sync::Cache::builder().max_capacity(MAX_CACHED_FILE_COUNT);
         Self(builder.time_to_idle(CACHE_IDLE_TIMEOUT).build())
     }
+}
+
+/// The hashes of the rows of some patch files.
+#[derive(Default)]
+struct SourceRows {
+    hashes: HashSet<u64>,
+    /// Whether a file could not be hashed.
+    is_incomplete: bool,
+}
+
+impl SourceRows {
+    fn add_file(&mut self, hashes: Option<Vec<u64>>) {
+        self.is_incomplete |= hashes.is_none();
+        self.hashes.extend(hashes.unwrap_or_default());
+    }
+
+    /// Returns false only if a file with these `hashes` has a row that none of the added files has.
+    fn may_include(&self, hashes: Option<Vec<u64>>) -> bool {
+        self.is_incomplete || hashes.iter().flatten().all(|hash| self.hashes.contains(hash))
+    }
+}
+
+/// Returns `None` if a column's type has no row encoding.
+fn hash_rows(values: &RecordBatch) -> Option<Vec<u64>> {
+    let fields = values.columns().iter().map(|column| SortField::new(column.data_type().clone()));
+    let rows = RowConverter::new(fields.collect()).ok()?.convert_columns(values.columns()).ok()?;
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    Some(rows.iter().map(|row| hasher.hash_one(row)).collect())
 }
 
 /// The patches that use one file, with their segments.
@@ -54,18 +87,30 @@ fn list_file_uses(snapshot: &Snapshot) -> HashMap<FileRef, FileUses<'_>> {
 }
 
 impl TableWriter {
-    /// Returns when no patch of the head has values of the sorted `ids`, and earlier value keys
-    /// are unused. The head must have no segment with an erased row.
+    /// Returns when no patch of the head has values of the sorted `ids` from before the call, and
+    /// earlier value keys are unused. The head must have no segment with an erased row.
     pub(super) async fn erase_patch_values(
         &self,
         table: TableSelector<'_>,
         ids: &RowIds,
     ) -> Result<()> {
-        let mut clean_files = HashSet::new();
-        for _ in 0..MAX_ROUND_COUNT {
+        let (mut clean_files, mut source_rows) = (HashSet::new(), SourceRows::default());
+        for round in 0..MAX_ROUND_COUNT {
             let pin =
                 self.context.tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-            let files = self.find_erased_files(pin.snapshot(), ids, &mut clean_files).await?;
+            let mut files = self.find_erased_files(pin.snapshot(), ids, &mut clean_files).await?;
+            // After a lifting, merges can name the IDs in each new file. Values from before this
+            // call reach a new file only as a copy of rows of a file that an earlier round has found.
+            for &file in files.iter().filter(|_| round >= SOURCE_ROUND) {
+                let values = self.context.tables.patch_files().read_file(file).await?;
+                let hashes = run_blocking(move || Ok(hash_rows(&values))).await?;
+                if round == SOURCE_ROUND {
+                    source_rows.add_file(hashes);
+                } else if !source_rows.may_include(hashes) {
+                    clean_files.insert(file);
+                }
+            }
+            files.retain(|file| !clean_files.contains(file));
             drop(pin);
             if files.is_empty() {
                 return self.commit_purge_step(table, PurgeStep::ReencryptValues).await;
@@ -266,4 +311,28 @@ fn replace_values(
         Some(PatchEdit { segment_id, kept_count, added })
     };
     snapshot.segments.iter().filter_map(create_edit).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array, StringArray};
+
+    use super::*;
+
+    fn create_values(ids: Vec<i64>, captions: Vec<Option<&str>>) -> RecordBatch {
+        let ids: ArrayRef = Arc::new(Int64Array::from(ids));
+        let captions: ArrayRef = Arc::new(StringArray::from(captions));
+        RecordBatch::try_from_iter([("id", ids), ("caption", captions)]).unwrap()
+    }
+
+    #[test]
+    fn source_rows_include_every_copy_and_no_file_with_a_new_row() {
+        let mut rows = SourceRows::default();
+        rows.add_file(hash_rows(&create_values(vec![7, 8, 9], vec![Some("a"), Some("b"), None])));
+        assert!(rows.may_include(hash_rows(&create_values(vec![7, 9], vec![Some("a"), None]))));
+        let new_values = create_values(vec![7, 8], vec![Some("a"), Some("c")]);
+        assert!(!rows.may_include(hash_rows(&new_values)) && rows.may_include(None));
+        rows.add_file(None);
+        assert!(rows.may_include(hash_rows(&new_values)));
+    }
 }
