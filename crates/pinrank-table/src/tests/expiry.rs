@@ -193,3 +193,15 @@ async fn token_owns_only_the_leases_that_it_pinned() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_leases_expire_together() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let (node, ttl) = (&cluster.node, Duration::from_secs(5));
+    for _ in 0..5000 {
+        lease_head(node, ttl).await?;
+    }
+    sleep_seconds(ttl.as_secs() + 1).await;
+    assert_eq!(node.list_leases(TABLE, None).await?.len(), 0);
+    Ok(())
+}

@@ -1,15 +1,17 @@
 //! Measures each timer's TTL on this node's monotonic clock, and ends the expired ones.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use pinrank_core::{LeaseId, Result};
 use tokio::time::{Instant, sleep};
 
 use super::{SUSPENSION_SUFFIX, TIMER_PREFIX, TimerValue};
 use crate::cluster::clock::{CLOCK_KEY, MAX_PUBLISH_GAP};
-use crate::{Catalog, ClusterClock, Compare, Mirror, Revision, Transaction, encode_value};
+use crate::{
+    Catalog, ClusterClock, Compare, Mirror, Operation, Revision, Transaction, encode_value,
+};
 
 /// The remaining milliseconds of running timers, by the revision of their last restart. A node that
 /// takes over continues from them. An outdated value only delays an expiry.
@@ -24,6 +26,7 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
 /// Added to a remaining time that is computed from the cluster clock, which also runs during short
 /// outages and while no coordinator can renew a lease.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
+/// A transaction thus ends at most 16 timers.
 const MAX_EXPIRIES_PER_CHECK: usize = 1024;
 const CONCURRENT_EXPIRY_COUNT: usize = 64;
 
@@ -60,8 +63,30 @@ pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
         } else {
             expiry.detect_refused_writes(gap);
         }
-        sleep(CHECK_INTERVAL).await;
+        if result != Ok(MAX_EXPIRIES_PER_CHECK) {
+            sleep(CHECK_INTERVAL).await;
+        }
     }
+}
+
+/// Runs the transactions of `timers` as one, or else singly: one may have been restarted or ended.
+async fn end_timers(catalog: &Catalog, timers: &[Transaction]) -> Result<()> {
+    if timers.len() > 1 {
+        let compares = timers.iter().flat_map(|timer| timer.compares.clone());
+        // Timers share their fence keys, and a transaction may write each key only once.
+        let mut fence_keys = HashSet::new();
+        let operations = timers.iter().flat_map(|timer| timer.success.clone()).filter(|operation| {
+            !matches!(operation, Operation::Put { key, .. } if !fence_keys.insert(key.clone()))
+        });
+        let transaction = Transaction::new(compares, operations);
+        if transaction.validate().is_ok() && catalog.transact(transaction).await?.succeeded {
+            return Ok(());
+        }
+    }
+    for timer in timers {
+        catalog.transact(timer.clone()).await?;
+    }
+    Ok(())
 }
 
 async fn read_checkpoint(catalog: &Catalog) -> Result<HashMap<Revision, u64>> {
@@ -95,8 +120,10 @@ struct ClockWrite {
 }
 
 impl Expiry {
-    async fn check_timers(&mut self, previous_check_time: Instant) -> Result<()> {
-        let transactions = self.update_deadlines();
+    /// Returns the number of timers that it has ended.
+    async fn check_timers(&mut self, previous_check_time: Instant) -> Result<usize> {
+        let expired_timers = self.update_deadlines();
+        let timer_count = expired_timers.len();
         if self.deadlines.is_empty() {
             self.clock_write = None;
         } else {
@@ -107,15 +134,11 @@ impl Expiry {
             }
         }
         if previous_check_time.elapsed() > MAX_CHECK_GAP {
-            return Ok(());
+            return Ok(0);
         }
-        let catalog = &self.catalog;
-        let end_timer = |transaction| async move { catalog.transact(transaction).await.map(drop) };
-        stream::iter(transactions)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_EXPIRY_COUNT, end_timer)
-            .await?;
-        self.store_checkpoint().await
+        let batches = expired_timers.chunks(timer_count.div_ceil(CONCURRENT_EXPIRY_COUNT).max(1));
+        try_join_all(batches.map(|timers| end_timers(&self.catalog, timers))).await?;
+        self.store_checkpoint().await.map(|()| timer_count)
     }
 
     /// Stores the remaining times of the timers that expire first, if a checkpoint is due.
@@ -153,6 +176,8 @@ impl Expiry {
             if deadline <= now && transactions.len() < MAX_EXPIRIES_PER_CHECK {
                 let compare = Compare::mod_revision(definition.format_key(), entry.mod_revision);
                 transactions.push(Transaction::new([compare], definition.create_deletions()));
+                // The next check may precede the watch's report of this deletion.
+                self.deadlines.insert(restart, now + MAX_CHECK_GAP);
             }
         }
         transactions
