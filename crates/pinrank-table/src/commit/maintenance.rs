@@ -1,10 +1,10 @@
 //! Background work. Each table's coordinator does it; a second node doing it too is harmless.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use pinrank_catalog::{ClusterHealth, Duty, DutyGuard};
-use pinrank_core::{Result, TableId};
+use pinrank_core::{FileId, Result, TableId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -71,6 +71,14 @@ impl TableWriter {
                 delete_expired_records(tables.catalog(), tables.clock().read_time_ms().await?).await
             }),
         );
+    }
+
+    /// Removes the fingerprint keys whose files are in `lost_file_ids`.
+    pub(crate) async fn discard_fingerprint_keys(
+        &self,
+        lost_file_ids: &HashSet<FileId>,
+    ) -> Result<()> {
+        self.fingerprint_keys.discard_keys(&self.context.tables, lost_file_ids).await
     }
 
     /// Keeps the current key loaded, so that no takedown waits for it.

@@ -18,7 +18,7 @@ use pinrank_core::{Error, FileId, Result};
 pub(crate) use self::discard::RowDiscard;
 use self::inspection::{LossInspection, find_lost_files};
 pub(crate) use self::rescue::{has_stranded_file, list_source_packs};
-use crate::commit::Mutation;
+use crate::commit::{Mutation, list_fingerprint_key_files};
 use crate::{SnapshotSelector, TableSelector, TableWriter};
 
 /// A page ends with the segment in which it reaches this many IDs.
@@ -87,11 +87,14 @@ impl TableWriter {
             }
             discard.discards_index = inspection.is_index_lost;
             if segments.is_empty() && !inspection.is_key_lost && !inspection.is_index_lost {
-                let files = tables.list_history_files(table_id).await?;
+                let mut files = tables.list_history_files(table_id).await?;
+                files.extend(list_fingerprint_key_files(tables).await?);
                 let files = files.iter().map(|file| (file.id, file.group)).collect();
                 let groups = tables.storage().list_damaged_groups().await?;
                 let lost_files = find_lost_files(tables.storage(), &groups, files).await?;
-                tables.discard_lost_history(table_id, &lost_files.into_keys().collect()).await?;
+                let lost_file_ids = lost_files.into_keys().collect();
+                tables.discard_lost_history(table_id, &lost_file_ids).await?;
+                Box::pin(self.discard_fingerprint_keys(&lost_file_ids)).await?;
                 return Ok(DiscardedRows { version: pin.snapshot().id.version, row_count });
             }
             let lost_count = row_count + discard.count_rows();

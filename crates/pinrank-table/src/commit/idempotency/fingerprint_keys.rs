@@ -4,6 +4,7 @@
 //! key is a file, which is deleted once the last record under it may expire. The cluster has no key
 //! until its first such record. See journal/request-ids.md.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,6 +33,9 @@ const DELETION_AGE_MS: u64 = MAX_USE_AGE_MS + RETENTION_MS;
 struct KeyList {
     /// Oldest first.
     keys: Vec<ListedKey>,
+    /// The files of the removed keys, which the write of this list deletes.
+    #[serde(skip)]
+    lost_files: Vec<FileRef>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,6 +91,26 @@ impl FingerprintKeys {
             return write_list(tables, list, revision, PayloadUpload(None)).await;
         }
         if is_current? { Ok(()) } else { add_key(tables, list, revision).await }
+    }
+
+    /// Replaces the keys whose files are in `lost_file_ids` by a new one, which the other nodes
+    /// load with their next refresh.
+    pub async fn discard_keys(
+        &self,
+        tables: &Tables,
+        lost_file_ids: &HashSet<FileId>,
+    ) -> Result<()> {
+        let is_lost = |key: &ListedKey| lost_file_ids.contains(&key.file.id);
+        loop {
+            let (mut list, revision) = read_list(tables).await?;
+            if !list.keys.iter().any(is_lost) {
+                return Ok(());
+            }
+            list.lost_files =
+                list.keys.extract_if(.., |key| is_lost(key)).map(|key| key.file).collect();
+            add_key(tables, list, revision).await?;
+            self.refresh_key(tables, false).await?;
+        }
     }
 
     /// Returns false if `list` has no readable key below `max_age_ms`.
@@ -153,7 +177,8 @@ async fn write_list(
 ) -> Result<()> {
     let expired_keys =
         list.keys.extract_if(.., |key| !key.is_younger_than(DELETION_AGE_MS, tables));
-    let expired_files = Vec::from_iter(expired_keys.map(|key| key.file));
+    let mut expired_files = Vec::from_iter(expired_keys.map(|key| key.file));
+    expired_files.append(&mut list.lost_files);
     let mut operations = tables.storage().create_tombstones(&expired_files);
     operations.push(Operation::put(LIST_KEY, encode_record(&list)));
     let transaction = Transaction::new([Compare::mod_revision(LIST_KEY, revision)], operations);
