@@ -233,6 +233,11 @@ async fn check_space(context: &Context) -> Result<()> {
         }
         _ => return Ok(()),
     };
+    check_usage(context, used_bytes, available_bytes)
+}
+
+/// Fails if this node's disk is full with that usage.
+pub(crate) fn check_usage(context: &Context, used_bytes: u64, available_bytes: u64) -> Result<()> {
     let directory = context.store.as_ref().and_then(|store| store.directory.as_ref());
     let refused_bytes = (directory.map(|directory| &directory.last_refusal))
         .or(context.worker.as_ref().map(|worker| &worker.disk.last_refusal))

@@ -182,11 +182,17 @@ pub(crate) struct ReconcileReport {
     pub differing_groups: Vec<GroupId>,
     /// The requested files of which the worker has no intact, durable copy.
     pub missing_files: Vec<FileRef>,
+    /// Those of `missing_files` for which the worker's last attempt has reached no copy.
+    #[serde(default)]
+    pub sourceless_files: Vec<FileRef>,
     /// The worker's files that the request did not list.
     pub unlisted_files: Vec<FileRef>,
     pub usage: DiskUsage,
     /// Whether the disk passed its last probe.
     pub is_writable: bool,
+    /// Whether the disk takes no new rows.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 /// Deletes copies that are not needed on a worker outside their groups. Unlike a tombstone, it does

@@ -44,13 +44,14 @@ class RoleNode:
         options += [
             f"{name}={value}" for name, value in DEFAULT_OPTIONS.items() if name not in names
         ]
+        self.data_directory = cluster.directory / f"node-{len(cluster.nodes)}"
         self.command = [
             *[BINARY_PATH, "node", f"--roles={roles}", *options],
             f"--listen=127.0.0.1:{self.port}",
             f"--http-listen=127.0.0.1:{http_port}",
             f"--catalog=etcd://127.0.0.1:{cluster.catalog_port}",
             f"--secret-file={cluster.secret_path}",
-            f"--data-dir={cluster.directory / f'node-{len(cluster.nodes)}'}",
+            f"--data-dir={self.data_directory}",
         ]
 
     def start_process(self):

@@ -4,10 +4,12 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use pinrank_catalog::Revision;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result};
 
 use crate::protocol::GroupDigest;
+use crate::upload::get_start_revision;
 
 /// The live files of one group. There is at least one.
 #[derive(Clone, Default)]
@@ -15,6 +17,8 @@ pub(super) struct GroupFiles {
     pub files: Vec<FileRef>,
     pub byte_count: u64,
     pub digest: GroupDigest,
+    /// The revision that registered the newest of their uploads.
+    pub last_upload_revision: Revision,
 }
 
 #[derive(Clone, Default)]
@@ -85,6 +89,8 @@ impl LiveIndex {
         group.files.push(*file);
         group.byte_count += file.length;
         group.digest.add_file(file.id, true);
+        group.last_upload_revision =
+            group.last_upload_revision.max(get_start_revision(file.id.upload_id()));
     }
 }
 

@@ -10,6 +10,8 @@ mod inspection;
 mod known_disks;
 mod live_index;
 mod orphans;
+mod outages;
+mod recent_writes;
 mod rollback;
 mod round;
 mod store_damage;

@@ -1,6 +1,6 @@
 //! A reconciliation round: inspect the cluster, delete orphans, and advance the placement map.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use super::foreign_files::{RepairSources, list_repair_sources};
 use super::inspection::Inspection;
 use super::live_index::LiveIndex;
 use super::orphans::{DeletionRequests, OrphanCollector};
+use super::outages::{Outages, UnusableWorkers};
+use super::recent_writes::RecentWrites;
 use super::store_sweep::{SweepRequests, SweepSender};
 use crate::context::Context;
 use crate::placement::{MoveInputs, PlacementMap, plan_moves, propose_map};
@@ -33,10 +35,8 @@ struct RoundOutcome {
 
 struct Controller<'a> {
     context: &'a Context,
-    /// When each worker in the map was first seen to be offline.
-    offline_times: HashMap<NodeId, Instant>,
-    /// Since when each online worker has not answered, or has had a disk that refuses writes.
-    failure_times: HashMap<NodeId, Instant>,
+    outages: Outages,
+    recent_writes: RecentWrites,
     repair_sources: RepairSources,
     previous_uploads: HashSet<UploadId>,
     orphan_collector: OrphanCollector,
@@ -54,8 +54,8 @@ async fn repeat_rounds(context: &Context, live_files: &dyn LiveFiles, sweeps: Sw
     let (signals, interval) = (&context.controller, context.config.maintenance_interval);
     let mut controller = Controller {
         context,
-        offline_times: HashMap::new(),
-        failure_times: HashMap::new(),
+        outages: Outages::load(context).await,
+        recent_writes: RecentWrites::default(),
         repair_sources: RepairSources::new(),
         previous_uploads: HashSet::new(),
         orphan_collector: OrphanCollector::default(),
@@ -106,8 +106,16 @@ impl Controller<'_> {
         let inspection = Arc::new(inspection.await?);
         self.repair_sources = list_repair_sources(context, &inspection);
         self.log_unreadable_files(&inspection);
-        let lost_workers = self.find_lost_workers(&inspection.map);
-        let failed_workers = self.find_failed_workers(&inspection);
+        let UnusableWorkers { lost_workers, failed_workers, blocked_joiners, isolated_workers } =
+            self.outages.update(context, &inspection);
+        context.controller.failed_workers.send_if_modified(|workers| {
+            std::mem::replace(workers, failed_workers.clone()) != failed_workers
+        });
+        if let Err(error) = self.outages.store_record(context, &inspection).await {
+            tracing::warn!(%error, "cannot store the durations of the workers' outages");
+        }
+        let used_groups = self.recent_writes.list_used_groups(context, &inspection);
+        let may_defer_spreading = !used_groups.is_empty();
 
         // During a bulk load the committed bytes say little, and moves would wait for its uploads.
         let uploads: HashSet<_> = inspection.uploads.records.keys().copied().collect();
@@ -121,6 +129,9 @@ impl Controller<'_> {
                 replica_count,
                 rebalance_threshold_bytes: threshold_bytes,
                 lost_workers: &lost_workers | &failed_workers,
+                blocked_joiners,
+                isolated_workers,
+                used_groups,
                 ..MoveInputs::default()
             };
             let unavailable_groups = input.list_unavailable_groups(&failed_workers, &lost_workers);
@@ -152,10 +163,10 @@ impl Controller<'_> {
             || !is_swept
             || !inspection.is_complete()
             || inspection.foreign_files.keys().any(|worker| inspection.reports[worker].is_writable)
-            || self.failure_times.keys().any(|&worker| !inspection.map.is_draining(worker))
+            || may_defer_spreading && status.under_spread_file_count > 0
             || inspection.reports.values().any(|report| !report.missing_files.is_empty())
             || context.config.store.has_worker_copies()
-                && (self.offline_times.keys().any(|&worker| !inspection.map.is_draining(worker))
+                && (self.outages.list_workers().any(|entry| !inspection.map.is_draining(entry.0))
                     || context.get_nodes().iter().any(is_silent));
         let report = RoundReport {
             replication: status,
@@ -178,47 +189,6 @@ impl Controller<'_> {
                 tracing::error!(table, %file_id, error, "a metadata file is unreadable");
             }
         }
-    }
-
-    /// Returns the online workers whose replicas have been unusable for the replacement delay.
-    fn find_failed_workers(&mut self, inspection: &Inspection) -> HashSet<NodeId> {
-        let (context, nodes) = (self.context, self.context.get_nodes());
-        let workers = nodes.iter().filter(|node| node.roles.fetch && context.store.is_none());
-        let is_failing =
-            |id: &NodeId| inspection.reports.get(id).is_none_or(|report| !report.is_writable);
-        let get_time = |id| self.failure_times.get(&id).copied().unwrap_or_else(Instant::now);
-        self.failure_times =
-            workers.map(|node| node.id).filter(is_failing).map(|id| (id, get_time(id))).collect();
-        let failed_workers: HashSet<_> = (self.failure_times.iter())
-            .filter(|(_, time)| time.elapsed() >= context.config.replacement_delay)
-            .map(|(&worker, _)| worker)
-            .collect();
-        context.controller.failed_workers.send_if_modified(|workers| {
-            std::mem::replace(workers, failed_workers.clone()) != failed_workers
-        });
-        failed_workers
-    }
-
-    /// Returns the offline workers that are no longer waited for.
-    fn find_lost_workers(&mut self, map: &PlacementMap) -> HashSet<NodeId> {
-        let context = self.context;
-        let online_workers: HashSet<_> = context
-            .get_nodes()
-            .iter()
-            .filter(|node| node.roles.fetch)
-            .map(|node| node.id)
-            .collect();
-        let offline_workers = map.workers.keys().filter(|worker| !online_workers.contains(worker));
-        let get_offline_time =
-            |worker| self.offline_times.get(worker).copied().unwrap_or_else(Instant::now);
-        self.offline_times =
-            offline_workers.map(|worker| (*worker, get_offline_time(worker))).collect();
-        let is_lost = |worker: &NodeId| {
-            self.offline_times[worker].elapsed() >= context.config.replacement_delay
-                || map.is_draining(*worker)
-                || context.is_superseded(*worker, &map.workers[worker].address)
-        };
-        self.offline_times.keys().copied().filter(is_lost).collect()
     }
 }
 

@@ -39,9 +39,12 @@ impl Inspection {
             self.reports.get(worker).is_some_and(|report| report.is_writable)
                 && !map.is_draining(*worker)
         };
-        let writable_count = self.reports.keys().filter(|worker| is_writable(worker)).count();
-        let zoned_workers =
-            map.select_workers(replica_count, |worker, zone| zone.is_some() && is_writable(worker));
+        let takes_rows = |worker: &NodeId| is_writable(worker) && !self.reports[worker].is_full;
+        let writable_count = self.reports.keys().filter(|worker| takes_rows(worker)).count();
+        let select_zoned_workers = |is_selected: &dyn Fn(&NodeId) -> bool| {
+            map.select_workers(replica_count, |worker, zone| zone.is_some() && is_selected(worker))
+        };
+        let zoned_workers = select_zoned_workers(&is_writable);
         let mut status = ReplicationStatus {
             write_fault_tolerance: writable_count.saturating_sub(replica_count),
             group_count: map.groups.len(),
@@ -89,7 +92,8 @@ impl Inspection {
         ReplicationStatus {
             fault_tolerance: minimum.copy_count.saturating_sub(1),
             zone_fault_tolerance: has_zones.then(|| minimum.zone_count.saturating_sub(1)),
-            zone_write_fault_tolerance: has_zones.then(|| zoned_workers.count_spare_zones()),
+            zone_write_fault_tolerance: has_zones
+                .then(|| select_zoned_workers(&takes_rows).count_spare_zones()),
             ..status
         }
     }

@@ -23,16 +23,35 @@ pub(super) const MAX_SPREAD_GROUP_COUNT: usize = 16_384;
 /// the two limits. Each group of a lost worker can be rebuilt from and onto a different worker.
 pub(crate) fn add_missing_groups(map: &mut PlacementMap, workers: &WorkerSet, rng: &mut impl Rng) {
     let Some(mut builder) = GroupBuilder::new(workers, map.groups.values(), rng) else { return };
-    let worker_count = builder.workers.len();
-    // The limits keep the map from growing as workers are replaced. Past them, a new worker gets its
-    // groups through repair and rebalancing.
-    let spread_count =
-        (MAX_SPREAD_GROUP_COUNT * workers.replica_count / worker_count).min(worker_count - 1);
-    let spread_limit = MAX_SPREAD_GROUP_COUNT.min(spread_count * worker_count);
-    let total_limit = MIN_GROUPS_PER_WORKER * worker_count
-        + if spread_count > MIN_GROUPS_PER_WORKER { spread_limit } else { 0 };
-    builder.add_groups(map, MIN_GROUPS_PER_WORKER, total_limit);
-    builder.add_groups(map, spread_count, spread_limit);
+    let limits = GroupLimits::new(builder.workers.len(), workers.replica_count);
+    builder.add_groups(map, MIN_GROUPS_PER_WORKER, limits.total_limit);
+    builder.add_groups(map, limits.spread_count, limits.spread_limit);
+}
+
+/// Returns the number of groups up to which [`add_missing_groups`] extends `map`.
+pub(crate) fn compute_group_limit(map: &PlacementMap, replica_count: usize) -> usize {
+    let worker_count = map.workers.keys().filter(|&&worker| !map.is_draining(worker)).count();
+    GroupLimits::new(worker_count.max(1), replica_count).total_limit
+}
+
+/// The limits keep the map from growing as workers are replaced. Past them, a new worker gets its
+/// groups through repair and rebalancing.
+struct GroupLimits {
+    /// The number of groups for each worker that spread its rebuild.
+    spread_count: usize,
+    spread_limit: usize,
+    total_limit: usize,
+}
+
+impl GroupLimits {
+    fn new(worker_count: usize, replica_count: usize) -> Self {
+        let spread_count =
+            (MAX_SPREAD_GROUP_COUNT * replica_count / worker_count).min(worker_count - 1);
+        let spread_limit = MAX_SPREAD_GROUP_COUNT.min(spread_count * worker_count);
+        let total_limit = MIN_GROUPS_PER_WORKER * worker_count
+            + if spread_count > MIN_GROUPS_PER_WORKER { spread_limit } else { 0 };
+        Self { spread_count, spread_limit, total_limit }
+    }
 }
 
 /// Gives each of the registered `workers` one new group, for a writer that has no writable one.

@@ -15,7 +15,9 @@ use std::time::Duration;
 
 pub(crate) use change::{propose_map, update_map};
 pub(crate) use drain::{cancel_drain, set_worker_state, start_drain};
-pub(crate) use growth::{WritableGroups, add_missing_groups, add_writable_groups};
+pub(crate) use growth::{
+    WritableGroups, add_missing_groups, add_writable_groups, compute_group_limit,
+};
 pub(crate) use locate::{
     choose_store_group, list_zone_workers, locate_group, locate_holders, locate_nearest,
 };

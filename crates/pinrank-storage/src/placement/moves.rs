@@ -34,6 +34,12 @@ pub(crate) struct MoveInputs {
     pub full_workers: HashSet<NodeId>,
     /// The leaving workers that still complete their moves, because the members may be lost.
     pub retained_joiners: HashSet<NodeId>,
+    /// The joiners that cannot copy the files of that group.
+    pub blocked_joiners: HashSet<(GroupId, NodeId)>,
+    /// The workers that may reach no other. They take only the replicas that no other worker can.
+    pub isolated_workers: HashSet<NodeId>,
+    /// The groups that are not spread yet, because their writers would replace them by new ones.
+    pub used_groups: HashSet<GroupId>,
     /// The least difference between two workers that justifies a move. `None` disables rebalancing.
     pub rebalance_threshold_bytes: Option<u64>,
 }
@@ -55,6 +61,7 @@ struct Destination {
     planned_bytes: u64,
     available_bytes: u64,
     is_full: bool,
+    is_isolated: bool,
     /// The groups with files that it is joining.
     joined_group_count: usize,
     /// The size of the lost workers' groups that this plan gives it, if there are any.
@@ -94,6 +101,7 @@ impl Planner {
             planned_bytes: 0,
             available_bytes,
             is_full: inputs.full_workers.contains(&id),
+            is_isolated: inputs.isolated_workers.contains(&id),
             joined_group_count: 0,
             rebuilt_bytes: None,
         };
@@ -120,12 +128,16 @@ impl Planner {
                     planned != member && self.inputs.full_workers.contains(&planned);
                 let is_retained =
                     planned != member && self.inputs.retained_joiners.contains(&planned);
-                if is_retained || !is_full_joiner && !self.inputs.leaving_workers.contains(&planned)
-                {
+                let must_leave = is_full_joiner || self.inputs.leaving_workers.contains(&planned);
+                let is_blocked = self.inputs.blocked_joiners.contains(&(group_id, planned));
+                if is_retained || !must_leave && !is_blocked {
                     continue;
                 }
                 let replacement = self.choose_replacement(group, index, bytes).unwrap_or(member);
-                if replacement == planned {
+                // A blocked joiner may recover, so it stays unless its successor is usable.
+                let is_unusable = self.inputs.leaving_workers.contains(&replacement)
+                    || replacement != member && self.inputs.isolated_workers.contains(&replacement);
+                if replacement == planned || !must_leave && is_unusable {
                     continue;
                 }
                 if self.inputs.lost_workers.contains(&member)
@@ -154,7 +166,7 @@ impl Planner {
         // one worker is much emptier than the others. Rebalancing fills that one later.
         let get_cost = |worker: &&Destination| {
             let rebuilt_bytes = worker.rebuilt_bytes.filter(|_| is_rebuild);
-            (worker.count_peers(&zones), rebuilt_bytes, worker.planned_bytes)
+            (worker.is_isolated, worker.count_peers(&zones), rebuilt_bytes, worker.planned_bytes)
         };
         candidates.min_by_key(get_cost).map(|worker| worker.id)
     }
@@ -171,7 +183,7 @@ impl Planner {
             })
             .min_pair_count;
         for (&group_id, group) in &mut map.groups {
-            loop {
+            while !self.inputs.used_groups.contains(&group_id) {
                 let zones = group.get_planned_members().iter().map(|id| self.workers.get_zone(id));
                 if count_shared_pairs(zones) <= min_pair_count {
                     break;
@@ -202,6 +214,7 @@ impl Planner {
             let candidates = self.destinations.iter().filter(|worker| {
                 (bytes == 0 || worker.joined_group_count < MAX_JOINED_GROUP_COUNT)
                     && worker.zone.is_some()
+                    && !worker.is_isolated
                     && is_better(worker)
                     && worker.can_join(group, bytes)
             });
@@ -236,6 +249,7 @@ impl Planner {
         mut indexes: Vec<usize>,
         threshold_bytes: u64,
     ) {
+        indexes.retain(|&index| !self.destinations[index].is_isolated);
         let byte_count: u64 = indexes.iter().map(|&i| self.destinations[i].planned_bytes).sum();
         let mean_bytes = byte_count / indexes.len().max(1) as u64;
         let tolerance_bytes = (mean_bytes as f64 * BALANCE_TOLERANCE) as u64;

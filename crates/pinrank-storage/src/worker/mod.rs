@@ -4,6 +4,7 @@ mod cache;
 mod local_file;
 mod reconstruct;
 mod repair;
+mod repair_queue;
 mod replica;
 mod scrub;
 mod service;
@@ -14,13 +15,14 @@ use std::time::Duration;
 pub use local_file::LocalFile;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
+use pinrank_core::{Error, FileId, GroupId, Result};
 pub(crate) use reconstruct::Reconstructor;
 pub(crate) use replica::IncomingReplica;
 pub(crate) use service::{add_routes, check_node_id};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
+use self::repair_queue::RepairQueue;
 use crate::context::Context;
 use crate::disk::{Disk, ThreadLimit};
 use crate::{CacheKey, StorageConfig, StoreLocation, controller};
@@ -45,7 +47,7 @@ pub(crate) struct Worker {
     inspection_threads: ThreadLimit<32>,
     /// Keeps a reconciliation from reporting a file that a release is about to delete.
     reconcile_lock: Mutex<()>,
-    repair_queue: WorkQueue<FileRef>,
+    repair_queue: RepairQueue,
     /// The `repair_sources` of the last reconciliation.
     repair_sources: Mutex<Vec<(GroupId, String)>>,
     verification_queue: WorkQueue<FileId>,
@@ -76,7 +78,7 @@ impl Worker {
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             inspection_threads: ThreadLimit::default(),
             reconcile_lock: Mutex::new(()),
-            repair_queue: WorkQueue::new(),
+            repair_queue: RepairQueue::new(config.maintenance_interval),
             repair_sources: Mutex::default(),
             verification_queue: WorkQueue::new(),
             cache_queue: WorkQueue::new(),

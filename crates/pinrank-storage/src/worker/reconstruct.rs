@@ -53,12 +53,10 @@ impl Reconstructor {
 /// Returns `None` unless two workers have a copy. A chunk that a worker cannot read is taken from
 /// another copy.
 async fn read_copies(context: &Context, file: FileRef) -> Option<DamagedCopies> {
-    let mut addresses = Vec::new();
-    for address in locate_holders(context, file.group) {
-        if read::read_chunk(context, &address, file.id, 0, 0).await.is_ok() {
-            addresses.push(address);
-        }
-    }
+    let probes = locate_holders(context, file.group).into_iter().map(|address| async move {
+        read::read_chunk(context, &address, file.id, 0, 0).await.is_ok().then_some(address)
+    });
+    let addresses = Vec::from_iter(join_all(probes).await.into_iter().flatten());
     if addresses.len() < 2 {
         return None;
     }

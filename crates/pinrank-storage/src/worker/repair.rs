@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_rpc::policy::PeerState;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -15,14 +17,11 @@ use super::reconstruct::Reconstructor;
 use super::{Worker, limit_rate};
 use crate::context::Context;
 use crate::disk::{IncomingFile, WritePurpose};
+use crate::placement::locate_holders;
 use crate::protocol::{GroupDigest, Reconcile, ReconcileReport};
-use crate::{metrics, read};
+use crate::{health, metrics, read};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-/// Small files are copied concurrently, because each waits for round trips and two fsyncs.
-const MAX_BATCH_FILE_COUNT: usize = 16;
-/// Bounds the memory of a batch of several files.
-const MAX_BATCH_BYTES: u64 = 64 << 20;
 
 /// Compares the disk with the request and queues the missing files for repair. Blocks.
 pub(super) fn reconcile_disk(
@@ -53,14 +52,17 @@ pub(super) fn reconcile_disk(
         .retain(|file| !worker.disk.is_intact(file.id) && !worker.disk.has_tombstone(file.id));
     // Otherwise the next request lists the files of the differing groups.
     if differing_groups.is_empty() || !expected_ids.is_empty() {
-        worker.repair_queue.replace_items(missing_files.clone());
+        worker.repair_queue.replace_files(missing_files.clone(), &context.placement.get_map());
     }
+    let usage = worker.disk.measure_usage()?;
     Ok(ReconcileReport {
         differing_groups,
+        sourceless_files: worker.repair_queue.select_sourceless_files(&missing_files),
         missing_files,
         unlisted_files,
-        usage: worker.disk.measure_usage()?,
+        usage,
         is_writable,
+        is_full: health::check_usage(context, usage.stored_bytes, usage.available_bytes).is_err(),
     })
 }
 
@@ -86,7 +88,7 @@ pub(super) fn confirm_files(
     {
         return Err(Error::overloaded(format!("the disk has no space for {length} bytes")));
     }
-    worker.repair_queue.prioritize_items(&missing_files);
+    worker.repair_queue.prioritize_files(&missing_files);
     Ok(stored_files.iter().map(|file| file.id).collect())
 }
 
@@ -115,41 +117,56 @@ fn lock_reconciliation(worker: &Worker) -> Result<parking_lot::MutexGuard<'_, ()
     guard.ok_or_else(|| Error::overloaded("an earlier reconciliation is running"))
 }
 
-/// Copies the queued files in batches. The next reconciliation retries failures.
+/// Copies the queued files in batches. Later reconciliations queue the failed ones again.
 pub(super) async fn repair_files(context: &Context, worker: &Worker) {
-    let reconstructor = &Mutex::default();
+    let (queue, reconstructor) = (&worker.repair_queue, &Mutex::default());
     loop {
-        let mut files = take_batch(worker).await;
-        let start_time = Instant::now();
+        let mut files = queue.take_batch().await;
+        let (start_time, file_count) = (Instant::now(), files.len());
         files.retain(|file| !worker.disk.is_intact(file.id));
         let copies = files.iter().map(|&file| async move {
-            let result = copy_file(context, worker, reconstructor, file).await;
-            result.inspect_err(
-                |error| tracing::warn!(file_id = %file.id, %error, "cannot repair a file"),
-            )
+            let has_source = has_source(context, worker, &file).await;
+            let result = match has_source {
+                true => copy_file(context, worker, reconstructor, file).await,
+                false => Err(Error::unavailable("no worker that answers has a copy")),
+            };
+            if let Err(error) = &result
+                && queue.record_failure(file.id, has_source)
+            {
+                tracing::warn!(file_id = %file.id, %error, "cannot repair a file");
+            }
+            (if has_source { file.length } else { 0 }, result.is_ok())
         });
         let results = join_all(copies).await;
-        let has_progress = results.is_empty() || results.iter().any(Result::is_ok);
-        if has_progress && worker.repair_queue.is_empty() {
+        let has_progress = files.len() < file_count || results.iter().any(|result| result.1);
+        if has_progress && queue.is_empty() {
             worker.disk_changed.notify_one();
         }
-        let byte_count = files.iter().map(|file| file.length).sum();
+        let byte_count = results.iter().map(|result| result.0).sum();
         limit_rate(start_time, byte_count, context.config.repair_bytes_per_second).await;
     }
 }
 
-/// Waits for a queued file, and adds the following ones that fit in the limits of a batch.
-async fn take_batch(worker: &Worker) -> Vec<FileRef> {
-    let mut files = vec![worker.repair_queue.take_item().await];
-    let mut byte_count = files[0].length;
-    while files.len() < MAX_BATCH_FILE_COUNT
-        && let Some(file) =
-            worker.repair_queue.take_item_if(|file| byte_count + file.length <= MAX_BATCH_BYTES)
-    {
-        byte_count += file.length;
-        files.push(file);
-    }
-    files
+/// Returns whether a worker that answers has a copy of `file`. Unlike a read, it waits for no
+/// unreachable worker, so a file without a source occupies its batch only briefly.
+async fn has_source(context: &Context, worker: &Worker, file: &FileRef) -> bool {
+    let client = &context.rpc_client;
+    let mut addresses = locate_holders(context, file.group);
+    addresses.extend(list_repair_sources(worker, file));
+    addresses.retain(|address| client.get_peer_state(address) != PeerState::Unreachable);
+    let probes = addresses.iter().map(|address| async move {
+        tokio::select! {
+            reply = read::read_chunk(context, address, file.id, 0, 0) => reply.is_ok(),
+            () = client.wait_for_peer_state(address, PeerState::Unreachable) => false,
+        }
+    });
+    file.length == 0 || FuturesUnordered::from_iter(probes).any(std::future::ready).await
+}
+
+fn list_repair_sources(worker: &Worker, file: &FileRef) -> Vec<String> {
+    let sources = worker.repair_sources.lock();
+    let sources = sources.iter().filter(|(group_id, _)| *group_id == file.group);
+    sources.map(|(_, address)| address.clone()).collect()
 }
 
 async fn copy_file(
@@ -181,10 +198,7 @@ async fn read_any_copy(context: &Context, worker: &Worker, file: &FileRef) -> Re
     if outcome.is_ok() {
         return outcome;
     }
-    let addresses: Vec<_> = (worker.repair_sources.lock().iter())
-        .filter(|(group_id, _)| *group_id == file.group)
-        .map(|(_, address)| address.clone())
-        .collect();
+    let addresses = list_repair_sources(worker, file);
     if addresses.is_empty() {
         outcome
     } else {

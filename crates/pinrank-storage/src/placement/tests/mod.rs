@@ -180,3 +180,22 @@ fn rebalancing_converges_and_is_cancelled_for_a_full_joiner() {
         );
     }
 }
+
+#[test]
+fn blocked_joiner_is_replaced_only_by_a_worker_that_is_not_isolated() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let mut map = grow_map(4, 4, 2, &mut rng).create_successor();
+    let (group_id, lost_worker) = (GroupId(0), map.groups[&GroupId(0)].members[0]);
+    let mut isolated_workers = HashSet::new();
+    let mut joiners = Vec::new();
+    for _ in 0..3 {
+        let mut inputs = create_inputs(&map, &mut rng);
+        inputs.available_bytes.remove(&lost_worker);
+        inputs.leaving_workers.insert(lost_worker);
+        inputs.blocked_joiners.extend(joiners.last().map(|&joiner| (group_id, joiner)));
+        isolated_workers.extend(joiners.last().copied());
+        plan_moves(&mut map, MoveInputs { isolated_workers: isolated_workers.clone(), ..inputs });
+        joiners.extend(map.groups[&group_id].iter_joiners());
+    }
+    assert!(joiners.len() == 3 && joiners[0] != joiners[1] && joiners[1] == joiners[2]);
+}
