@@ -66,6 +66,12 @@ which compares its database first. Without one, a digest shows that the database
 
 In the stress test's script, on a busy machine, the longest wait of a request across the restart was 3.2 s, and none failed.
 
+### A second witness
+
+A test showed the price of one witness: A stops cleanly, its witness C crashes, and A waits although B has run throughout. No rule can let B confirm that start. B would have to hold a ticket too,
+and it sees the same in a second history: B is cut off, C confirms A's start, A and C commit, C crashes, and A's disk returns to the stop. If B confirms that, A and B elect a leader without those commits,
+with only one bad disk. Confirmations from a majority are safe, but of three members that is both, which is worse than one.
+
 ## Simulation
 
 `host::etcd::tests::simulation` drives the real decision functions on a model of Raft with three and five members. It

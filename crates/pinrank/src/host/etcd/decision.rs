@@ -136,6 +136,8 @@ pub enum Blocker {
     NoLog,
     MissingReports(Vec<PeerUrl>),
     TooManyLostDisks(Vec<PeerUrl>),
+    /// These voters are declared lost, and too few others remain for a quorum, as during a rejoin.
+    MissingVoters(Vec<PeerUrl>),
     UnresolvedPromotion(PeerUrl),
     /// The cluster ID on each disk.
     DifferentClusters(Vec<(PeerUrl, u64)>),
@@ -223,8 +225,14 @@ fn plan_recovery(observation: Observation) -> Result<RecoveryPlan, Blocker> {
             let progress = find_usable_log(voter).map(|log| (log.term, log.position));
             Reverse((progress.is_some(), is_retained(voter), progress))
         });
-    if lost_voter_urls.len() >= quorum_size || others.len() + 1 < quorum_size {
+    if lost_voter_urls.len() >= quorum_size {
         return Err(Blocker::TooManyLostDisks(lost_voter_urls));
+    }
+    if others.len() + 1 < quorum_size {
+        let urls = list_voters(&newest.members).map(|voter| voter.peer_url.clone());
+        return Err(Blocker::MissingVoters(
+            urls.filter(|url| !reports.contains_key(url)).collect(),
+        ));
     }
 
     plan.resumed_members.push(newest_url.clone());
@@ -334,6 +342,11 @@ impl fmt::Display for Blocker {
                 formatter,
                 "committed entries may be lost, because {} have no log; restore their disks",
                 urls.join(" and ")
+            ),
+            Self::MissingVoters(urls) => write!(
+                formatter,
+                "a quorum needs the vote of {}; start a replacement with that address and an empty disk",
+                urls.join(" or ")
             ),
             Self::UnresolvedPromotion(url) => write!(
                 formatter,

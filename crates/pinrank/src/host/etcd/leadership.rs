@@ -82,6 +82,15 @@ impl LocalMember {
         }
     }
 
+    /// A stopping etcd may choose a silent successor, and accepts no write until that has timed out.
+    pub(super) async fn hand_over_leadership(&self) {
+        if let Some(successor_id) = self.find_successor().await
+            && let Err(error) = self.local_client.transfer_leadership(successor_id).await
+        {
+            tracing::warn!("cannot transfer the etcd leadership: {error:#}");
+        }
+    }
+
     /// Returns the most current other voter, if this member is the leader. It asks only the
     /// others, because the local member's reply may wait for the slow disk.
     async fn find_successor(&self) -> Option<u64> {

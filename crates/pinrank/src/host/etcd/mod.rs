@@ -123,13 +123,22 @@ impl Supervisor {
         }
     }
 
-    /// Stops etcd, which first hands over its leadership, and records that a voter's disk is current.
+    /// Hands over the leadership, stops etcd, and records that a voter's disk is current.
     pub async fn stop(self) {
         let Some(mut process) = self.process else { return };
         let is_voter =
             matches!(process.try_wait(), Ok(None)) && self.member.has_voted.load(Ordering::Relaxed);
-        // After the timeout, dropping the process kills it.
-        if timeout(STOP_TIMEOUT, terminate_child(&mut process)).await.is_ok()
+        let stop_process = async {
+            if is_voter {
+                self.member.hand_over_leadership().await;
+            }
+            terminate_child(&mut process).await
+        };
+        // etcd waits for its connections to a silent host. Its log is synced before each of its
+        // votes and acknowledgments, so the disk is current after a kill too.
+        let has_exited =
+            timeout(STOP_TIMEOUT, stop_process).await.is_ok() || process.kill().await.is_ok();
+        if has_exited
             && is_voter
             && let Err(error) = self.member.record_clean_stop().await
         {
@@ -190,6 +199,7 @@ impl LocalMember {
             }
             never = self.monitor_disk_latency() => match never {},
             never = self.monitor_leader_delay() => match never {},
+            never = self.end_silent_connections(process_id) => match never {},
             never = self.run_witness() => match never {},
         }
     }

@@ -135,6 +135,7 @@ fn the_operator_can_declare_a_minority_lost() {
         ("c", "a:2.8:abc b:2.9:abc", "resume ba"),
         ("c", "a:2.8:abc b:2.7:abc c:2.9:abc", "resume ca"),
         ("c", "a b:2.9:abc", "Wait(TooManyLostDisks([a, c]))"),
+        ("c", "a b:2.9:Abc", "Wait(MissingVoters([c]))"),
         ("bc", "a:2.9:abc", "Wait(TooManyLostDisks([b, c]))"),
     ] {
         let (host_urls, lost_urls) = (parse_urls("abc"), &parse_urls(lost));
