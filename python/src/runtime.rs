@@ -68,7 +68,7 @@ pub fn forget_runtime() {
 /// Abandons the parent's random state. Runs in a forked child.
 #[pyfunction]
 pub fn reset_after_fork() -> PyResult<()> {
-    // Siblings would generate equal request IDs, and the cluster would apply only one's writes.
+    // Siblings would prefer the same coordinators and workers, and retry at the same times.
     rand::rng().reseed().map_err(|error| PyRuntimeError::new_err(error.to_string()))
 }
 

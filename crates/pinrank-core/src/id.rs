@@ -10,9 +10,10 @@ macro_rules! define_id {
         pub struct $name(pub [u8; $byte_count]);
 
         impl $name {
-            /// Draws a new identifier from the thread's cryptographic generator.
+            /// Draws a new identifier from the operating system. A generator in this process would
+            /// give equal ones to its forked children, and to clones of its machine.
             pub fn generate() -> Self {
-                Self(rand::random())
+                Self(rand::Rng::random(&mut rand::TryRngCore::unwrap_err(rand::rngs::OsRng)))
             }
         }
 

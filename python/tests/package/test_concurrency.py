@@ -1,7 +1,10 @@
 """Threads, processes, signals and failing nodes."""
 
 import multiprocessing
+import os
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -44,6 +47,24 @@ def test_forked_children_use_inherited_handles_without_affecting_the_parent(tabl
             assert child.exitcode == 0
         assert_rows_equal(result.to_arrow(), search_rows(PHOTOS, QUERIES, 100))
     assert table.describe()["row_count"] == 88
+
+
+def test_children_that_are_forked_from_c_send_distinct_request_ids(cluster, table):
+    # uWSGI forks like this, which runs no handler of `os.register_at_fork`.
+    script = """if True:
+        import ctypes, os, sys
+        import pinrank
+
+        table = pinrank.connect().open_table(sys.argv[1])
+        for row_id in range(4):
+            if not (process_id := ctypes.PyDLL(None).fork()):
+                table.take_down([row_id])
+                os._exit(0)
+            assert os.waitpid(process_id, 0)[1] == 0
+    """
+    environment = os.environ | cluster.get_environment()
+    subprocess.run([sys.executable, "-c", script, table.name], env=environment, check=True)
+    assert table.list_takedowns()["id_count"] == 4
 
 
 def test_threads_share_a_client(table):

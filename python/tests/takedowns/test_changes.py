@@ -243,17 +243,26 @@ def test_invalid_start_is_refused(client, table):
         create_table(client, table.name, PHOTOS).changes(cursor=cursor)
 
 
-def test_feed_continues_after_its_coordinator_is_killed(private_cluster, large_photos):
+@pytest.mark.parametrize("has_commit_id", [False, True])
+def test_feed_continues_after_its_coordinator_is_killed(
+    private_cluster, large_photos, has_commit_id
+):
     client = private_cluster.connect_client()
-    table = create_table(client, "photos", large_photos)
-    feed, batches = table.changes(0, columns=["image"], page_row_count=300), []
+    table = create_table(client, "photos", large_photos.slice(0, 1))
+    version = table.scan().version if has_commit_id else 0
+    table.upsert(large_photos.slice(1))
+    feed, batches = table.changes(version, columns=["image"], page_row_count=100), []
+    while not batches or batches[-1]["_cursor"].null_count == len(batches[-1]):
+        batches.append(next(feed))
     for index in range(3):
         batches.append(next(feed))
         private_cluster.kill_node(index)
         private_cluster.start_node(index)
     rows = pa.Table.from_batches([*batches, *feed])
+    expected_rows = large_photos.slice(1) if has_commit_id else large_photos
     assert (
-        rows.select(["id", "image"]).to_pylist() == large_photos.select(["id", "image"]).to_pylist()
+        rows.select(["id", "image"]).to_pylist()
+        == expected_rows.select(["id", "image"]).to_pylist()
     )
 
 

@@ -2,13 +2,16 @@
 
 import functools
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
 import pinrank
 from support.cluster import Cluster
+from support.commands import create_rows
 from support.data import PHOTOS, create_table
-from support.rollback import restore_catalog, stop_cluster
+from support.host_cluster import reserve_ports
+from support.rollback import restore_catalog, save_catalog, stop_cluster
 
 
 @pytest.fixture
@@ -79,3 +82,24 @@ def test_plain_number_of_a_lost_version_is_refused(recovered_table):
     table, _, lost_versions = recovered_table
     with pytest.raises((pinrank.ConflictError, pinrank.NotFoundError)):
         table.restore_version(int(lost_versions[0]))
+
+
+def test_open_feed_does_not_resume_in_another_commit_of_its_version(tmp_path):
+    def create_captions(first_id):
+        return create_rows(range(first_id, first_id + 20_000), caption=["x" * 500] * 20_000)
+
+    cluster = Cluster(tmp_path / "cluster", node_count=1)
+    with ExitStack() as resources:
+        cluster.command[cluster.command.index("--port=0")] = f"--port={reserve_ports(resources)}"
+        resources.enter_context(cluster)
+        rows = create_rows([-1], caption=["first"])
+        table = cluster.connect_client().create_table("photos", rows, vector_column="embedding")
+        catalog_path = save_catalog(cluster, tmp_path)
+        table.upsert(create_captions(0))
+        # An unread feed may block the other calls of its client.
+        feed = cluster.connect_client().open_table("photos").changes(1, columns=["caption"])
+        next(feed)
+        restore_catalog(cluster, catalog_path)
+        assert table.upsert(create_captions(100_000)).version == feed.version
+        with pytest.raises(pinrank.NotFoundError, match="has lost"):
+            list(feed)

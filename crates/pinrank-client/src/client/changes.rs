@@ -47,6 +47,9 @@ impl Client {
         let (schema, messages) = self.open_flight_stream(ticket).await?;
         request.table_id = Some(parse_metadata(&schema, "pinrank.table_id")?);
         request.to_version = Some(parse_metadata(&schema, "pinrank.version")?);
+        // After a rollback, `to_version` can name another commit.
+        let commit_id = parse_metadata(&schema, "pinrank.commit_id").ok();
+        request.to_commit_id = request.to_commit_id.or(commit_id);
         let position = FeedPosition { request, delivered_count: 0, repeated_count: 0 };
         let batches = self.stream_with_resume(messages, position, PROGRESS_TIMEOUT);
         Ok(ChangeStream { schema, batches })
@@ -75,7 +78,8 @@ impl StreamPosition for FeedPosition {
         self.delivered_count += batch.num_rows();
         let cursors = batch[CURSOR_COLUMN].as_string::<i32>();
         if let Some(cursor) = cursors.iter().next_back().flatten() {
-            (self.request.from_version, self.request.cursor) = (None, Some(cursor.into()));
+            (self.request.from_version, self.request.from_commit_id) = (None, None);
+            self.request.cursor = Some(cursor.into());
             self.delivered_count = 0;
         }
         batch

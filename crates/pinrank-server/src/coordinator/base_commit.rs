@@ -67,13 +67,21 @@ impl Coordinator {
             pair_with_commit("to_", request.to_version, request.to_commit_id)?,
         ];
         for (version, commit_id) in ends.into_iter().flatten() {
-            let actual_id = match self.context.tables.find_recorded_commit(table, version).await? {
-                None => self.find_retained_commit(table, version).await?,
-                actual_id => actual_id,
-            };
-            check_commit_id(version, commit_id, actual_id)?;
+            check_commit_id(version, commit_id, self.find_feed_commit(table, version).await?)?;
         }
         Ok(())
+    }
+
+    /// Returns the commit that created `version`, if the history records it or it is retained.
+    pub(super) async fn find_feed_commit(
+        &self,
+        table: TableSelector<'_>,
+        version: u64,
+    ) -> Result<Option<CommitId>> {
+        match self.context.tables.find_recorded_commit(table, version).await? {
+            None => self.find_retained_commit(table, version).await,
+            commit_id => Ok(commit_id),
+        }
     }
 
     /// Returns the commit that created `version`, unless that has expired.

@@ -76,7 +76,7 @@ impl Coordinator {
         Ok((ChangeFeed { coordinator, caller, request, schema, reservation, own_bytes }, page))
     }
 
-    /// Returns the commit ID of the feed's last version, unless that version has expired.
+    /// Returns the commit ID of the feed's last version, unless neither the log nor the history has it.
     async fn find_last_commit_id(
         &self,
         table: &str,
@@ -92,7 +92,7 @@ impl Coordinator {
             return Ok(None);
         }
         let table = TableSelector { name: table, table_id: Some(page.table_id) };
-        let commit_id = self.find_retained_commit(table, page.to_version).await?;
+        let commit_id = self.find_feed_commit(table, page.to_version).await?;
         Ok(commit_id.map(|commit_id| commit_id.to_string()))
     }
 
