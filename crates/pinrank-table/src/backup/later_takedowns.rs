@@ -54,11 +54,15 @@ impl Tables {
     ) -> Result<LaterTakedowns> {
         let RestoredSource { root, series, backup_id, history_id, table } = source;
         // The local table must not count as the backup's branch if a copy of this cluster made that.
-        for feed in Feed::list_for_table(self, series.table_id).await? {
-            if feed.address.name == series.address.name {
-                feed.detect_copy(self, series).await?;
-                feed.start_branch(self).await?;
-            }
+        let mut feeds = Feed::list_for_table(self, series.table_id).await?.into_iter();
+        let feed = feeds.find(|feed| feed.address.name == series.address.name);
+        let mut has_feed = false;
+        if let Some(feed) = feed {
+            has_feed = !feed.detect_copy(self, series).await? && series.origin.has_all_takedowns;
+            feed.start_branch(self).await?;
+            // An earlier copy of the location has the same name.
+            has_feed &=
+                series.read_progress().await?.takedown_version >= feed.progress.takedown_version;
         }
         // The copy of the files may have taken days.
         let (start_time, all_series) = (Utc::now(), Series::list(root).await?);
@@ -73,7 +77,8 @@ impl Tables {
         let mut lineage = saved_lineage.clone().create_restored(series.table_id, backup.version);
         let Lineage { sources, unverified_sources, .. } = &lineage.clone();
 
-        let mut candidates = self.list_candidates(&all_series, series, branch_id, &lineage).await?;
+        let mut candidates =
+            self.list_candidates(&all_series, (series, has_feed), branch_id, &lineage).await?;
         let choices = &TakedownChoices {
             included: action.include_takedowns.clone(),
             excluded: action.exclude_takedowns.clone(),
@@ -126,7 +131,9 @@ impl Tables {
         let mut origin = Origin::new();
         has_erasure = select_erasures(&candidates, &selection, has_erasure, &mut origin)?;
         let id_type = table.get_id_type()?;
-        let selected = select_records(&mut candidates, &selection, id_type, &mut lineage.sources);
+        let mut selected =
+            select_records(&mut candidates, &selection, id_type, &mut lineage.sources);
+        selected.extend(Box::pin(self.select_erased_copies(&candidates, &selection, table)).await?);
         let selected = remove_barred(table, selected).await?;
         let takedown_sources = attribute_records(&selected, &candidates, &mut origin)?;
         for Candidate { table, takedowns, .. } in &candidates {
@@ -154,7 +161,7 @@ impl Tables {
     async fn list_candidates<'a>(
         &self,
         all_series: &'a [Series],
-        restored: &Series,
+        (restored, has_feed): (&Series, bool),
         branch_id: TableId,
         Lineage { sources, earlier_branches, .. }: &Lineage,
     ) -> Result<Vec<Candidate<'a>>> {
@@ -183,8 +190,6 @@ impl Tables {
                 ));
             }
         }
-        let feeds = Feed::list_for_table(self, restored.table_id).await?;
-        let has_feed = feeds.iter().any(|feed| feed.address.name == restored.address.name);
         let is_local_backup = read_cluster_id(self.catalog()).await? == restored.origin.cluster_id;
         let mut candidates = Vec::new();
         for (table, series) in tables {

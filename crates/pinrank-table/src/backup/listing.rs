@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use chrono::{DateTime, Utc};
-use pinrank_core::api::BackupInfo;
+use pinrank_core::api::{BackupInfo, Lineage};
 use pinrank_core::{ErrorCode, Result};
 use pinrank_storage::BackupLocation;
 
@@ -34,8 +34,38 @@ impl Summary {
 }
 
 impl ListedBackup<'_> {
+    /// Returns whether `other` may have copied its erasure at `version` from a third table, which may
+    /// have no series that marks this backup.
+    fn lacks_copied_erasure(&self, other: &Series, lineage: &Lineage, version: u64) -> bool {
+        let sources =
+            self.series.get_lineage_or_origin().list_sources(self.series.table_id, u64::MAX);
+        let origin = lineage.find_origin(other.table_id, version, version..=version);
+        version > 0 && origin.keys().any(|branch_id| !sources.contains_key(branch_id))
+    }
+
+    /// A dropped table erases nothing itself, so the erasures of all related tables in its cluster
+    /// concern each of its backups, unless its rows came from them afterwards.
+    fn is_marked_after_drop(&self, other: &Series) -> Result<bool> {
+        let (series, lineage) = (self.series, self.series.get_lineage_or_origin());
+        let sources = &lineage.list_sources(series.table_id, 0);
+        if other.table_id == series.table_id
+            || !series.get_progress().is_ok_and(|it| it.is_some_and(|it| it.is_finished))
+            || !(other.has_same_writer(series) || other.has_same_store(series))
+            || !other.get_lineage_or_origin().is_related(other.table_id, sources)
+        {
+            return Ok(false);
+        }
+        let other_lineage = other.get_lineage()?;
+        let covered_version = other_lineage.get_covered_version(other.table_id, sources);
+        let version = other.get_progress()?.map_or(0, |progress| progress.last_erasure_version);
+        Ok(version > covered_version.max(other_lineage.copied_version))
+    }
+
     /// Returns whether an erasure in the table of `other` concerns this backup.
     pub fn is_marked_by(&self, other: &Series) -> Result<bool> {
+        if self.is_marked_after_drop(other)? {
+            return Ok(true);
+        }
         let is_related = other.table_id == self.series.table_id
             || other.get_lineage_or_origin().sources.contains_key(&self.series.table_id);
         if !is_related {
@@ -57,7 +87,11 @@ impl ListedBackup<'_> {
                 let erased_versions = lineage.list_own_versions(table_id, self.erased_version);
                 version > other.get_lineage()?.get_covered_version(table_id, &erased_versions)
             }
-            false => version > other.get_lineage()?.copied_version,
+            false => {
+                let lineage = other.get_lineage()?;
+                version > lineage.copied_version
+                    || self.lacks_copied_erasure(other, lineage, version)
+            }
         };
         Ok(has_erasure && last_sequence.is_some_and(|last| self.sequence <= last))
     }

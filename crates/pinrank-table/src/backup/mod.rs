@@ -13,6 +13,7 @@ mod bar_source;
 mod copying;
 mod create;
 mod deletion;
+mod erased_copies;
 mod feed;
 mod later_takedowns;
 mod lifted_takedowns;

@@ -102,7 +102,8 @@ impl Series {
         self.get_progress().ok()??.store.as_ref()
     }
 
-    fn has_same_store(&self, other: &Self) -> bool {
+    /// Returns whether clusters with one ID have written both series from the same store.
+    pub fn has_same_store(&self, other: &Self) -> bool {
         self.origin.cluster_id == other.origin.cluster_id
             && self
                 .get_store()

@@ -32,8 +32,8 @@ pub(super) struct Candidate<'a> {
 /// A bar that the restore may need, with the index of its candidate.
 pub(super) struct Selected {
     pub record: BlocklistRecord,
-    index: usize,
-    verdict: TakedownVerdict,
+    pub index: usize,
+    pub verdict: TakedownVerdict,
 }
 
 impl Candidate<'_> {
@@ -62,11 +62,19 @@ impl Candidate<'_> {
         }
     }
 
+    /// Release 0.3.0 also counts a version as sent if its bars were lifted before the sending.
+    fn is_series_with_version(&self, version: u64) -> bool {
+        self.series.is_some_and(|series| {
+            series.origin.has_all_takedowns
+                || self.takedowns.records.iter().any(|record| record.version == version)
+        })
+    }
+
     /// Returns whether this has every bar of the erasure at `version` of `other`, and of earlier ones.
     fn has_erased_bars(&self, other: &Self, version: u64) -> bool {
         let find_branch_id =
             |table: &RelatedTable| table.lineage.find_branch(table.table_id, version).branch_id;
-        self.series.is_some()
+        self.is_series_with_version(version)
             && find_branch_id(&self.table) == find_branch_id(&other.table)
             && (self.takedowns.lifted_erasure_version + 1..=self.takedowns.last_version)
                 .contains(&version)
@@ -126,7 +134,7 @@ fn check_lifted_erasure(
     let has_received_erasure = |other: &Candidate| {
         let RelatedTakedowns { lifted_erasure_version, erasure_version, .. } = other.takedowns;
         other.is_same_branch
-            && other.series.is_some()
+            && other.is_series_with_version(version)
             && (lifted_erasure_version + 1..=erasure_version).contains(&version)
     };
     if candidates.iter().any(has_received_erasure) {

@@ -60,6 +60,23 @@ struct BarGroup {
     ids: RowIds,
 }
 
+impl TakedownPage {
+    fn into_groups(self) -> Vec<BarGroup> {
+        self.records.map_or(self.groups, |records| group_records(&records))
+    }
+}
+
+impl BarGroup {
+    fn iter_records(&self) -> impl Iterator<Item = BlocklistRecord> {
+        let Self { version, reason, ids } = self;
+        ids.iter().map(|id| BlocklistRecord {
+            id: id.to_id(),
+            version: *version,
+            reason: reason.clone(),
+        })
+    }
+}
+
 fn is_same_group(left: &BlocklistRecord, right: &BlocklistRecord) -> bool {
     left.version == right.version && left.reason == right.reason
 }
@@ -150,6 +167,13 @@ impl Series {
         self.write_record(TAKEDOWNS, &name, &page).await.and(Ok(name))
     }
 
+    /// Returns no bars for a page that does not exist.
+    pub async fn read_takedown_page(&self, name: String) -> Result<Vec<BlocklistRecord>> {
+        let pages = self.read_records::<TakedownPage>(TAKEDOWNS, vec![name]).await?;
+        let groups = pages.into_iter().flat_map(|(_, page)| page.into_groups());
+        Ok(groups.flat_map(|group| Vec::from_iter(group.iter_records())).collect())
+    }
+
     pub async fn list_takedown_pages(&self) -> Result<PageListing<'_>> {
         let mut objects = self.list_objects(TAKEDOWNS).await?;
         objects.sort_by_key(|(name, _)| parse_versions(name));
@@ -160,6 +184,16 @@ impl Series {
 impl PageListing<'_> {
     pub fn is_empty(&self) -> bool {
         self.objects.is_empty()
+    }
+
+    /// Lists the pages that may have bars through `version`.
+    pub fn list_names_through(&self, version: u64) -> Vec<String> {
+        // The other pages of a range precede its last, and have only its end in their names.
+        let ranges =
+            || self.objects.iter().filter_map(|(name, _)| Some((name, parse_versions(name)?)));
+        let ends = ranges().filter(|(_, (after, _))| *after < version).map(|(_, (_, last))| last);
+        let end = ends.max().unwrap_or(0);
+        ranges().filter(|(_, (_, last))| *last <= end).map(|(name, _)| name.clone()).collect()
     }
 
     /// Returns the version through which the pages have all bars after `version`.
@@ -191,31 +225,28 @@ impl PageListing<'_> {
                 return Err(create_error(name));
             }
             for (name, page) in pages {
-                if let Some(previous_name) = page.previous_name.filter(|_| has_later_bars(&name))
-                    && !all_names.contains(&previous_name)
+                if let Some(previous_name) =
+                    page.previous_name.as_ref().filter(|_| has_later_bars(&name))
+                    && !all_names.contains(previous_name)
                 {
-                    return Err(create_error(&previous_name));
+                    return Err(create_error(previous_name));
                 }
                 takedowns.lifted_erasure_version =
                     takedowns.lifted_erasure_version.max(page.lifted_erasure_version);
                 let is_reused = backup.is_some_and(|(created_at, history_id)| {
                     page.history_id != history_id && page.time >= created_at
                 });
-                let groups = page.records.map_or(page.groups, |records| group_records(&records));
-                for BarGroup { version: bar_version, reason, ids } in groups {
+                let origin = PageOrigin { time: page.time, history_id: page.history_id };
+                for group in page.into_groups() {
                     let records = match is_reused {
-                        _ if bar_version > version => &mut takedowns.records,
+                        _ if group.version > version => &mut takedowns.records,
                         true => &mut takedowns.reused_records,
                         false => continue,
                     };
-                    let origins = takedowns.page_origins.entry(bar_version).or_default();
-                    origins.push(PageOrigin { time: page.time, history_id: page.history_id });
+                    let origins = takedowns.page_origins.entry(group.version).or_default();
+                    origins.push(origin);
                     origins.dedup();
-                    records.extend(ids.iter().map(|id| BlocklistRecord {
-                        id: id.to_id(),
-                        version: bar_version,
-                        reason: reason.clone(),
-                    }));
+                    records.extend(group.iter_records());
                 }
             }
         }

@@ -107,8 +107,9 @@ impl ExportMetadata {
     /// `takedowns`, the export's own, cover it.
     pub fn list_sources(&self, last_takedown_version: u64) -> SourceVersions {
         // The takedowns were listed after the rows' version was pinned.
-        let version =
-            if self.format_version == 1 { 0 } else { self.version.max(last_takedown_version) };
+        let listed_version = self.takedowns.as_ref().map_or(0, |summary| summary.version);
+        let version = self.version.max(listed_version).max(last_takedown_version);
+        let version = if self.format_version == 1 { 0 } else { version };
         self.get_lineage().list_sources(self.table_id, version)
     }
 

@@ -22,7 +22,7 @@ use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::Length;
 use pinrank_client::Table;
-use pinrank_core::api::TakedownInfo;
+use pinrank_core::api::{TableDescription, TakedownInfo};
 use pinrank_core::{IdType, RowIds};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -46,11 +46,14 @@ const BATCH_ROW_COUNT: usize = 65_536;
 pub struct TakedownSummary {
     pub id_count: u64,
     blake3: String,
+    /// The table's latest version before they were listed. Release 0.3.0 stores none.
+    #[serde(default)]
+    pub version: u64,
 }
 
 /// Writes and syncs the takedowns of `table`, one page at a time.
 pub(super) async fn write_takedown_file(table: &Table, path: &Path) -> Result<TakedownSummary> {
-    let id_type = table.describe().await?.id_type;
+    let TableDescription { id_type, version, .. } = table.describe().await?;
     let properties = WriterProperties::builder()
         .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
         .set_compression(Compression::SNAPPY);
@@ -66,7 +69,7 @@ pub(super) async fn write_takedown_file(table: &Table, path: &Path) -> Result<Ta
     block_in_place(|| {
         writer.into_inner()?.sync_all()?;
         let hash = blake3::Hasher::new().update_reader(File::open(path)?)?.finalize();
-        Ok(TakedownSummary { id_count, blake3: hash.to_string() })
+        Ok(TakedownSummary { id_count, blake3: hash.to_string(), version })
     })
 }
 
