@@ -14,8 +14,10 @@ pub const PROGRESS_HEADER: &str = "pinrank-progress";
 /// Marks a `COMMIT_UNKNOWN` that no repeat resolves.
 pub const INCOMPARABLE_WRITE_TEXT: &str =
     "cannot be compared, because it is from release 0.1.0 or another secret";
-/// Stock clients reject headers above 8 KiB, and percent-encoding can triple a message.
 const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
+/// The limit after percent-encoding. By default, nginx takes a server for failed if the headers of its
+/// reply exceed 4 KiB.
+const MAX_ENCODED_MESSAGE_BYTES: usize = 3000;
 
 /// Converts `error` to the fitting status, whose message starts with the error code.
 pub fn convert_to_status(error: Error) -> Status {
@@ -35,7 +37,13 @@ pub fn convert_to_status(error: Error) -> Status {
         ErrorCode::Internal => Code::Internal,
     };
     let mut message = error.to_string();
-    message.truncate(message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES));
+    let mut encoded_bytes = 0;
+    let fitting_bytes = message.bytes().take(MAX_STATUS_MESSAGE_BYTES).take_while(|byte| {
+        let is_literal = byte.is_ascii_alphanumeric() || b"_-.,:'()".contains(byte);
+        encoded_bytes += if is_literal { 1 } else { 3 };
+        encoded_bytes <= MAX_ENCODED_MESSAGE_BYTES
+    });
+    message.truncate(message.floor_char_boundary(fitting_bytes.count()));
     Status::new(code, message)
 }
 

@@ -164,6 +164,7 @@ impl ResultStream {
             Output = Result<(ReadHeader, SchemaRef, BoxStream<'static, Result<RecordBatch>>)>,
         >,
         timeout_ms: Option<u64>,
+        urgent_error: Arc<SetOnce<Error>>,
     ) -> Result<Self> {
         let deadline = Deadline { start_time: Instant::now(), timeout_ms };
         let (header, schema, batches) = deadline.run_until_expiry(opening).await?;
@@ -171,7 +172,7 @@ impl ResultStream {
             let batch = deadline.run_until_expiry(batches.try_next()).await?;
             Ok(batch.map(|batch| (batch, batches)))
         });
-        let (recorder, urgent_error) = Default::default();
+        let recorder = Recorder::default();
         Ok(Self { header, schema, recorder, batches: batches.boxed(), deadline, urgent_error })
     }
 

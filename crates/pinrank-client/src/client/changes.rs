@@ -51,7 +51,8 @@ impl Client {
         let commit_id = parse_metadata(&schema, "pinrank.commit_id").ok();
         request.to_commit_id = request.to_commit_id.or(commit_id);
         let position = FeedPosition { request, delivered_count: 0, repeated_count: 0 };
-        let batches = self.stream_with_resume(messages, position, PROGRESS_TIMEOUT);
+        let batches =
+            self.stream_with_resume(messages, position, PROGRESS_TIMEOUT, Default::default());
         Ok(ChangeStream { schema, batches })
     }
 }
@@ -87,5 +88,9 @@ impl StreamPosition for FeedPosition {
 
     fn expects_rows(&self) -> bool {
         self.repeated_count > 0
+    }
+
+    fn is_complete(&self) -> bool {
+        false
     }
 }

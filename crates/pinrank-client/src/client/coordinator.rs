@@ -2,12 +2,14 @@
 
 use std::future::pending;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::grpc::HTTP2_CONNECTION_WINDOW_BYTES;
 use pinrank_rpc::policy::{HedgeBudget, PeerState};
 use pinrank_rpc::{RpcClient, TCP_USER_TIMEOUT};
 use tokio::sync::watch;
@@ -22,6 +24,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A ping can wait behind a request on a slow link. The node's reports of progress postpone it.
 const MIN_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(900);
+/// Unread streams then fill neither a connection's window nor nginx's limit of 128 streams.
+const MAX_STREAMS_PER_CHANNEL: usize = 64;
 
 /// In order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +50,9 @@ pub(super) struct Coordinator {
     answer_time: watch::Sender<Instant>,
     endpoint: Endpoint,
     channel: parking_lot::Mutex<Option<Channel>>,
+    /// Result streams have their own connections, so that no action waits behind their rows. Each
+    /// open stream holds a reference.
+    stream_channels: parking_lot::Mutex<Vec<Arc<Channel>>>,
 }
 
 impl Coordinator {
@@ -63,6 +70,7 @@ impl Coordinator {
             answer_time: watch::Sender::new(Instant::now()),
             endpoint,
             channel: None.into(),
+            stream_channels: Vec::new().into(),
         })
     }
 
@@ -112,10 +120,23 @@ impl Coordinator {
         self.channel.lock().get_or_insert_with(|| self.create_channel(retry_timeout, true)).clone()
     }
 
+    /// Returns the channel for one result stream, which must keep the reference while it is open.
+    pub fn get_stream_channel(&self, retry_timeout: Duration) -> Arc<Channel> {
+        let mut channels = self.stream_channels.lock();
+        let has_room =
+            |channel: &&Arc<Channel>| Arc::strong_count(channel) <= MAX_STREAMS_PER_CHANNEL;
+        channels.iter().find(has_room).cloned().unwrap_or_else(|| {
+            let channel = Arc::new(self.create_channel(retry_timeout, true));
+            channels.push(channel.clone());
+            channel
+        })
+    }
+
     /// After a partition, a new connection recovers sooner than TCP's retransmissions. Running calls
     /// keep the old one.
     fn discard_channel(&self) {
         self.channel.lock().take();
+        self.stream_channels.lock().clear();
     }
 
     /// A call that cannot be repeated waits for a paused coordinator for `retry_timeout`, so the
@@ -124,6 +145,7 @@ impl Coordinator {
         let keepalive_timeout = retry_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, MAX_KEEPALIVE_TIMEOUT);
         let user_timeout = if is_shared { TCP_USER_TIMEOUT } else { keepalive_timeout };
         let endpoint = (self.endpoint.clone())
+            .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(keepalive_timeout);
         let (rpc_client, address) = (self.rpc_client.clone(), self.address.clone());

@@ -41,6 +41,8 @@ const MIN_WORKING_ATTEMPT_DURATION: Duration = Duration::from_secs(3);
 /// An upload waits for a silent node for this share of the time that a repeat would lose.
 /// See journal/time-breakdown.md.
 const UPLOAD_GRACE_SHARE: f64 = 0.125;
+/// A proxy hides a silent coordinator, and its own timeout for actions must outlast a backup.
+const PROXIED_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Ends a call whose every attempt fails late.
 const MAX_TIMEOUT_RESTART_COUNT: usize = 3;
 
@@ -351,6 +353,15 @@ impl CoordinatorSet {
     /// Returns when it is time to abandon a silent coordinator, which may only be paused. A call that
     /// cannot be repeated waits for the retry timeout, and an upload in proportion to what it has sent.
     async fn wait_for_loss(&self, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
+        if coordinator.is_flight_only
+            && !matches!(kind, CallKind::Maintenance | CallKind::StreamedWrite(_))
+        {
+            sleep(PROXIED_CALL_TIMEOUT).await;
+            let address = &coordinator.address;
+            return Error::unavailable(format!(
+                "no reply from {address} within {PROXIED_CALL_TIMEOUT:?}"
+            ));
+        }
         let attempt_start_time = Instant::now();
         loop {
             let error = coordinator.wait_for_silence().await;

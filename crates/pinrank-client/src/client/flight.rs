@@ -1,6 +1,8 @@
 //! Flight calls: actions and schemas.
 
+use std::error::Error as _;
 use std::future::ready;
+use std::iter::successors;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -166,7 +168,7 @@ impl Client {
 
     /// Returns a coordinator that has just answered a Flight call. A node refuses calls for a while
     /// before it closes its connections, so a graceful shutdown cannot lose the next call's reply.
-    async fn find_serving_coordinator(
+    pub(super) async fn find_serving_coordinator(
         &self,
         preferred: Option<&Arc<Coordinator>>,
     ) -> Result<Arc<Coordinator>> {
@@ -197,16 +199,34 @@ pub(super) fn create_flight_client(channel: Channel) -> FlightServiceClient<Chan
     FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 
-/// A status without an error code came from the transport, so the call's outcome is unknown.
-fn convert_failure(status: Status, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
-    let has_code = Error::parse(status.message()).is_some();
+/// A status without an error code came from the transport, so the call's outcome is unknown unless
+/// it was not processed.
+pub(super) fn convert_failure(
+    status: Status,
+    coordinator: &Coordinator,
+    kind: CallKind<'_>,
+) -> Error {
+    let is_refusal = Error::parse(status.message()).is_some() || is_unprocessed(&status);
     let error = convert_from_status(status);
-    if has_code || error.code != ErrorCode::Unavailable {
+    if is_refusal || error.code != ErrorCode::Unavailable {
         return error;
     }
     kind.convert_lost_reply(
         error.with_context(format_args!("no reply from {}", coordinator.address)),
     )
+}
+
+/// Returns whether the request was never sent, or HTTP/2 guarantees that the peer has ignored it: it
+/// has refused the stream, or its graceful `GOAWAY` names an earlier one as the last.
+fn is_unprocessed(status: &Status) -> bool {
+    successors(status.source(), |&error| error.source()).any(|cause| {
+        let is_refused = |error: &h2::Error| match error.reason() {
+            Some(h2::Reason::NO_ERROR) => error.is_remote() && error.is_go_away(),
+            reason => error.is_remote() && reason == Some(h2::Reason::REFUSED_STREAM),
+        };
+        cause.downcast_ref().is_some_and(hyper::Error::is_canceled)
+            || cause.downcast_ref().is_some_and(is_refused)
+    })
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {

@@ -1,6 +1,7 @@
 //! The reads of a client with `flight://` URLs. A coordinator assembles the rows with their blobs.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
@@ -18,7 +19,8 @@ const TAKEDOWN_VERSION_KEY: &str = "pinrank.takedown_version";
 impl Client {
     pub(super) async fn read_flight_rows(&self, request: ReadRequest) -> Result<ResultStream> {
         request.validate()?;
-        let timeout_ms = request.timeout_ms;
+        let (timeout_ms, urgent_error) = (request.timeout_ms, Arc::default());
+        let heartbeat = (request.lease, Arc::clone(&urgent_error));
         let opening = async {
             let (schema, messages) = self.open_flight_stream(encode_json(&request)?).await?;
             let header = parse_header(&schema, &request)?;
@@ -32,9 +34,13 @@ impl Client {
             };
             let position = ReadPosition { request, unread_rows: header.range.clone() };
             let progress_timeout = self.stream_options.progress_timeout;
-            Ok((header, schema, self.stream_with_resume(messages, position, progress_timeout)))
+            Ok((
+                header,
+                schema,
+                self.stream_with_resume(messages, position, progress_timeout, heartbeat),
+            ))
         };
-        ResultStream::open_assembled(opening, timeout_ms).await
+        ResultStream::open_assembled(opening, timeout_ms, urgent_error).await
     }
 }
 
@@ -80,5 +86,9 @@ impl StreamPosition for ReadPosition {
 
     fn expects_rows(&self) -> bool {
         !self.unread_rows.is_empty()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.unread_rows.is_empty()
     }
 }

@@ -75,7 +75,7 @@ pub struct Client {
     fetcher: BlobFetcher,
     authorization: AsciiMetadataValue,
     stream_options: StreamOptions,
-    is_flight_only: bool,
+    pub(crate) is_flight_only: bool,
     /// The arguments of [`Client::connect`].
     settings: Arc<(Vec<String>, ClientOptions)>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{TryStreamExt, stream};
 use pinrank_core::api::{DescribeLease, PinnedSnapshot, ReadRequest, ReleaseLease, RenewLease};
 use pinrank_core::{ErrorCode, LeaseId, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Reader;
@@ -14,6 +14,9 @@ use crate::Client;
 
 /// A lease survives several failed renewals in a row.
 const RENEWALS_PER_TTL: u32 = 5;
+/// A proxy can pass any call to a silent coordinator, and no ping detects that. So a late renewal is
+/// sent this many times before the next one is due.
+const PROXIED_ATTEMPT_COUNT: u32 = 4;
 
 impl Client {
     /// Attaches to an existing lease, for example after a restart, and renews it from now on.
@@ -104,7 +107,8 @@ impl std::ops::Deref for Snapshot {
     }
 }
 
-/// Renewals overlap, so that one sent to a silent coordinator does not delay the next.
+/// Renewals overlap, so that one sent to a silent coordinator does not delay the next. One that has
+/// taken `ttl` can no longer keep the lease, and is abandoned.
 async fn renew_lease_periodically(
     client: Client,
     lease: LeaseId,
@@ -115,9 +119,9 @@ async fn renew_lease_periodically(
         sleep(delay).await;
         Some((Ok(()), ttl / RENEWALS_PER_TTL))
     });
-    let renewals = ticks.try_for_each_concurrent(RENEWALS_PER_TTL as usize, |()| async {
-        match client.call_action(&RenewLease { lease }).await {
-            Err(error)
+    let renewals = ticks.try_for_each_concurrent(None, |()| async {
+        match timeout(ttl, renew_lease(&client, lease, ttl / RENEWALS_PER_TTL)).await {
+            Ok(Err(error))
                 if matches!(error.code, ErrorCode::LeaseLost | ErrorCode::Unauthenticated) =>
             {
                 Err(error)
@@ -127,5 +131,23 @@ async fn renew_lease_periodically(
     });
     if let Err(error) = renewals.await {
         tracing::warn!(%lease, %error, "stopped renewing a lease");
+    }
+}
+
+/// Returns the first outcome of the attempts that start within `period`.
+async fn renew_lease(client: &Client, lease: LeaseId, period: Duration) -> Result<()> {
+    let (renewal, attempt_timeout) = (RenewLease { lease }, period / PROXIED_ATTEMPT_COUNT);
+    let repeat_renewal = async {
+        sleep(attempt_timeout).await;
+        for _ in 1..PROXIED_ATTEMPT_COUNT {
+            if let Ok(outcome) = timeout(attempt_timeout, client.call_action(&renewal)).await {
+                return Some(outcome);
+            }
+        }
+        None
+    };
+    tokio::select! {
+        outcome = client.call_action(&renewal) => outcome.map(drop),
+        Some(outcome) = repeat_renewal, if client.is_flight_only => outcome.map(drop),
     }
 }
