@@ -30,10 +30,12 @@ pub(crate) use self::tag::create_tag_entries;
 use crate::Tables;
 
 impl Tables {
-    /// Ends the leases of all tables as they expire. Never returns. No lease expires while no node
-    /// runs it.
+    /// Ends the leases of all tables as they expire, or as their token is revoked. Never returns. No
+    /// lease expires while no node runs it.
     pub fn run_lease_expiry(&self) -> impl Future<Output = ()> + use<> {
-        run_timer_expiry(self.catalog().clone(), self.clock().clone())
+        let expiry = run_timer_expiry(self.catalog().clone(), self.clock().clone());
+        let revocations = self.clone().release_revoked_leases();
+        async move { tokio::join!(expiry, revocations).0 }
     }
 
     fn create_timer(&self, id: LeaseId, ttl: Duration, keys: Vec<String>) -> ExpiryTimer {

@@ -3,8 +3,11 @@
 use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_catalog::Mirror;
 use pinrank_core::{Error, Result, SnapshotId, TokenId};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::Pin;
 use super::exact::LeaseRecord;
@@ -14,6 +17,9 @@ use crate::keys::{LEASE_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 
 /// Followed by the ID of a revoked token. No lease is granted to that token while the key exists.
 pub const REVOKED_TOKEN_PREFIX: &str = "tokens/revoked/";
+/// The revoking call has usually released the leases by then.
+const RELEASE_DELAY: Duration = Duration::from_secs(2);
+const CONCURRENT_RELEASE_COUNT: usize = 16;
 
 /// Who requests a lease.
 #[derive(Clone, Copy, Debug)]
@@ -59,18 +65,48 @@ impl Tables {
 
     /// Ends every lease of `token_id`. Call it after the token's revocation is in the catalog.
     pub async fn release_token_leases(&self, token_id: TokenId) -> Result<()> {
+        self.release_leases_of(&HashSet::from([token_id])).await
+    }
+
+    /// Ends the leases of all revoked tokens, because a revoking call can be interrupted. Never returns.
+    pub(super) async fn release_revoked_leases(self) {
+        loop {
+            if let Err(error) = self.follow_revocations().await {
+                tracing::warn!(%error, "cannot release the leases of revoked tokens");
+            }
+            sleep(RELEASE_DELAY).await;
+        }
+    }
+
+    async fn follow_revocations(&self) -> Result<()> {
+        let mirror = Mirror::<TokenId>::start(self.catalog().clone(), REVOKED_TOKEN_PREFIX).await?;
+        let (mut states, mut released_ids) = (mirror.subscribe(), HashSet::new());
+        loop {
+            let state = states.borrow_and_update().clone();
+            let revoked_ids = HashSet::from_iter(state.entries.values().map(|entry| entry.value));
+            if !revoked_ids.is_subset(&released_ids) {
+                sleep(RELEASE_DELAY).await;
+                self.release_leases_of(&revoked_ids).await?;
+                released_ids = revoked_ids;
+            }
+            states.changed().await.map_err(Error::internal)?;
+        }
+    }
+
+    async fn release_leases_of(&self, token_ids: &HashSet<TokenId>) -> Result<()> {
         let mut table_ids = HashSet::new();
         for entry in self.catalog().list(LEASE_PREFIX).await?.entries {
             table_ids.insert(entry.decode::<LeaseRecord>()?.snapshot.table_id);
         }
         for table_id in table_ids {
-            for hold in self.list_holds(&TableKeys(table_id).hold_prefix()).await? {
-                if let Some(terms) = hold.get_terms()
-                    && hold.get_token_id() == Some(token_id)
-                {
-                    self.release_lease(terms.id).await?;
-                }
-            }
+            let mut holds = self.list_holds(&TableKeys(table_id).hold_prefix()).await?;
+            holds.retain(|hold| hold.get_token_id().is_some_and(|id| token_ids.contains(&id)));
+            let lease_ids =
+                Vec::from_iter(holds.iter().filter_map(|hold| Some(hold.get_terms()?.id)));
+            let leases = stream::iter(lease_ids).map(Ok);
+            leases
+                .try_for_each_concurrent(CONCURRENT_RELEASE_COUNT, |id| self.release_lease(id))
+                .await?;
         }
         Ok(())
     }
