@@ -55,11 +55,12 @@ impl BarredIds {
             return true;
         }
         let Some(changes) = blocklist.list_changes_since(&self.blocklist) else { return false };
-        for change in changes {
-            let shared = select_shared_ids(&change.ids, &self.id_lists);
+        // Each pass over `self.ids` covers a whole run of takedowns, or of liftings.
+        for run in changes.chunk_by(|left, right| left.entry.is_some() == right.entry.is_some()) {
+            let shared = select_shared_ids(run.iter().map(|change| &change.ids), &self.id_lists);
             if !shared.is_empty() {
-                self.has_new_bars |= change.entry.is_some();
-                self.ids = match change.entry {
+                self.has_new_bars |= run[0].entry.is_some();
+                self.ids = match run[0].entry {
                     Some(_) => self.ids.unite(&shared),
                     None => self.ids.iter().filter(|&id| !shared.contains(id)).collect(),
                 };
@@ -107,14 +108,47 @@ impl BarredIds {
         }
         run_blocking(move || {
             let new_ids = RowIds::from_iter(records.iter().map(|record| &record.id)).sort_unique();
-            Ok(vec![select_shared_ids(&new_ids, &id_lists).unite(&ids)])
+            Ok(vec![select_shared_ids([&new_ids], &id_lists).unite(&ids)])
         })
         .await
     }
 }
 
-/// Returns those of `ids` that one of `id_lists` has. All of them and the result are ascending.
-fn select_shared_ids(ids: &RowIds, id_lists: &[RowIds]) -> RowIds {
-    ids.take(id_lists.iter().flat_map(|other| ids.intersect(other)).map(|pair| pair.0))
-        .sort_unique()
+/// Returns the IDs that both one of `candidates` and one of `id_lists` have. Each list and the result
+/// are ascending.
+fn select_shared_ids<'a>(
+    candidates: impl IntoIterator<Item = &'a RowIds>,
+    id_lists: &[RowIds],
+) -> RowIds {
+    let mut shared = RowIdsBuilder::default();
+    for ids in candidates {
+        let pairs = id_lists.iter().flat_map(|other| ids.intersect(other));
+        shared.extend(pairs.map(|(index, _)| ids.get_id(index)));
+    }
+    shared.finish().sort_unique()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BlocklistChange, BlocklistEntry};
+
+    /// One pass over the barred IDs for each takedown would take 10^11 steps.
+    #[test]
+    fn rebase_applies_many_takedowns_and_liftings_in_order() {
+        const ID_COUNT: i64 = 500_000;
+        let create_change = |id: i64, is_takedown: bool| {
+            let entry = is_takedown.then(|| BlocklistEntry { version: 2, reason: String::new() });
+            Arc::new(BlocklistChange { ids: vec![id].into(), entry })
+        };
+        let mut blocklist = Blocklist::default();
+        blocklist.changes.extend((-5..ID_COUNT).rev().map(|id| create_change(id, true)));
+        blocklist.changes.extend(
+            [(0, false), (1, false), (1, true)]
+                .map(|(id, is_takedown)| create_change(id, is_takedown)),
+        );
+        let mut barred = BarredIds::new(vec![(0..ID_COUNT + 5).collect()]);
+        assert!(barred.rebase(&Arc::new(blocklist)));
+        assert!(barred.has_new_bars && barred.ids == Vec::from_iter(1..ID_COUNT));
+    }
 }
