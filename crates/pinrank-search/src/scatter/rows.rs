@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{Error, FileId, IdType, Predicate, Result, RowIds, TableSchema};
+use pinrank_core::{Error, ErrorCode, FileId, IdType, Predicate, Result, RowIds, TableSchema};
 use pinrank_table::{RowAddress, RowCondition, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -82,6 +82,49 @@ impl RowSource for SearchCluster {
         excluded: &[FileId],
         ids: &RowIds,
     ) -> Result<Vec<(usize, RowAddress)>> {
+        // A node fails a part if any of its segments is lost, and few lookups meet one.
+        match self.look_up_ids(snapshot, excluded, ids).await {
+            Err(error) if error.code == ErrorCode::DataCorrupted => {
+                let segments = snapshot.segments.iter().map(|entry| &entry.segment);
+                let unrelated = segments.filter(|segment| segment.find_id_range(ids).is_empty());
+                let unrelated_ids = unrelated.map(|segment| segment.file.id);
+                let excluded = unrelated_ids.chain(excluded.iter().copied()).unique().collect_vec();
+                Box::pin(self.look_up_ids(snapshot, &excluded, ids)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn take_rows(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+    ) -> Result<RecordBatch> {
+        let rows = self.take_bounded_rows(snapshot, addresses, columns, None).await?;
+        rows.map_err(|_| Error::internal("a take without max_row_bytes exceeded a size limit"))
+    }
+
+    async fn take_rows_within(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_bytes: usize,
+    ) -> Result<Option<RecordBatch>> {
+        let max_row_bytes = max_bytes.checked_div(addresses.len());
+        Ok(self.take_bounded_rows(snapshot, addresses, columns, max_row_bytes).await?.ok())
+    }
+}
+
+impl SearchCluster {
+    /// Like [`RowSource::find_ids`], but needs every segment that is not `excluded`.
+    async fn look_up_ids(
+        &self,
+        snapshot: &Snapshot,
+        excluded: &[FileId],
+        ids: &RowIds,
+    ) -> Result<Vec<(usize, RowAddress)>> {
         let excluded_entries = excluded.iter().filter_map(|&id| snapshot.find_segment(id));
         let excluded_shards =
             excluded_entries.map(|entry| entry.segment.shard).sorted().collect_vec();
@@ -137,29 +180,6 @@ impl RowSource for SearchCluster {
         Ok(rows.into_iter().map(locate_row).collect())
     }
 
-    async fn take_rows(
-        &self,
-        snapshot: &Snapshot,
-        addresses: &[RowAddress],
-        columns: &[usize],
-    ) -> Result<RecordBatch> {
-        let rows = self.take_bounded_rows(snapshot, addresses, columns, None).await?;
-        rows.map_err(|_| Error::internal("a take without max_row_bytes exceeded a size limit"))
-    }
-
-    async fn take_rows_within(
-        &self,
-        snapshot: &Snapshot,
-        addresses: &[RowAddress],
-        columns: &[usize],
-        max_bytes: usize,
-    ) -> Result<Option<RecordBatch>> {
-        let max_row_bytes = max_bytes.checked_div(addresses.len());
-        Ok(self.take_bounded_rows(snapshot, addresses, columns, max_row_bytes).await?.ok())
-    }
-}
-
-impl SearchCluster {
     /// Like [`RowSource::take_rows`], unless the mean size of one reply's rows exceeds `max_row_bytes`.
     pub async fn take_bounded_rows(
         &self,
