@@ -1,5 +1,5 @@
-//! Has search nodes load the files of a version before it is published. If that fails, queries load
-//! them on demand, unless the nodes have refused new rows for lack of space.
+//! Has search nodes load the files of a version before it is published. If a node does not answer,
+//! queries load them on demand. The write fails if the nodes lack the space, or cannot reach its files.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -84,11 +84,12 @@ impl Preloader for SearchCluster {
         readiness: Readiness,
     ) -> Result<()> {
         let load_priority = match readiness {
-            Readiness::OneReplica => LoadPriority::NewRows,
+            Readiness::OneReplica | Readiness::OneReplicaOrNoRoom => LoadPriority::NewRows,
             Readiness::AllReplicas => LoadPriority::Background,
         };
         let (mut requested, mut loaded, start_time) =
             (HashSet::new(), HashSet::new(), Instant::now());
+        let mut unreachable_files = Vec::new();
         // A shard can get another owner during a long load.
         while let Ok(routes) = self.state.routes.get_routes() {
             // The target of a move may be the owner by the time of the commit. Only a compaction waits
@@ -131,7 +132,13 @@ impl Preloader for SearchCluster {
                 while !unloaded.is_empty()
                     && let Some(outcome) = calls.next().await
                 {
-                    let Ok((request, outcome)) = outcome else { continue };
+                    let Ok((request, outcome, is_serving)) = outcome else { continue };
+                    if let Err(error) = &outcome
+                        && is_serving
+                        && error.code == ErrorCode::Unavailable
+                    {
+                        unreachable_files.push((request.segments.clone(), error.clone()));
+                    }
                     match outcome {
                         Ok(()) => {
                             request.segments.iter().for_each(|item| _ = unloaded.remove(item))
@@ -140,22 +147,34 @@ impl Preloader for SearchCluster {
                     }
                 }
             };
-            if readiness == Readiness::OneReplica {
+            if readiness != Readiness::AllReplicas {
                 first_loads.await;
                 loaded.extend(attempted.difference(&unloaded).copied());
                 failures.retain(|(segments, _)| !segments.iter().all(|item| loaded.contains(item)));
                 if let Some(error) = find_refusal(failures.iter().map(|(_, error)| error)) {
                     release_segments(routes.nodes.iter(), added).await;
-                    return Err(defer_refusal(error, &routes));
+                    return match readiness {
+                        Readiness::OneReplicaOrNoRoom => Ok(()),
+                        _ => Err(defer_refusal(error, &routes)),
+                    };
                 }
-            } else if timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await.is_err()
-                || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
-            {
-                tracing::warn!(%table_id, "a search node is too slow to load a compacted segment");
-                break;
+            } else {
+                let outcome = timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await;
+                loaded.extend(attempted.difference(&unloaded).copied());
+                if outcome.is_err() || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
+                {
+                    tracing::warn!(%table_id, "a search node is too slow to load a compacted segment");
+                    break;
+                }
             }
         }
-        Ok(())
+        unreachable_files
+            .retain(|(segments, _)| !segments.iter().all(|item| loaded.contains(item)));
+        let Some((_, error)) = unreachable_files.pop() else { return Ok(()) };
+        if let Ok(routes) = self.state.routes.get_routes() {
+            release_segments(routes.nodes.iter(), added).await;
+        }
+        Err(error.with_context("nothing was committed, because the new rows cannot be loaded"))
     }
 
     async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
@@ -202,28 +221,29 @@ fn find_refusal<'a>(errors: impl Iterator<Item = &'a Error>) -> Option<Error> {
 }
 
 /// Sends each node one request for its items. `loads` pairs node indexes with items. A call returns
-/// its request and its outcome, and continues if it is dropped.
+/// its request, its outcome and whether the node still serves: a silent or disconnected one gets a
+/// substitute. The call continues if it is dropped.
 fn start_preloads<T, R: Request<Response = ()>>(
     routes: &Routes,
     loads: Vec<(usize, T)>,
     create_request: impl Fn(Vec<T>) -> R,
-) -> FuturesUnordered<JoinHandle<(R, Result<()>)>> {
+) -> FuturesUnordered<JoinHandle<(R, Result<()>, bool)>> {
     let calls = loads.into_iter().into_group_map().into_iter().map(|(index, items)| {
         let (node, request) = (routes.nodes[index].clone(), create_request(items));
         let health = routes.health.clone().expect("routes with nodes have a watch");
         tokio::spawn(continue_request(async move {
-            let outcome = tokio::select! {
+            let (outcome, is_serving) = tokio::select! {
                 biased;
                 () = health.wait_until(|view| view.should_avoid_search_node(node.id)) => {
-                    Err(Error::unavailable("it has lost the store or the workers"))
+                    (Err(Error::unavailable("it has lost the store or the workers")), false)
                 }
-                outcome = node.preload(&request) => outcome,
+                outcome = node.preload(&request) => (outcome, !node.rpc_client.is_suspect(&node.address)),
             };
             let outcome = outcome.map_err(|error| {
                 tracing::debug!(%error, "preloading failed");
                 error.with_context(format_args!("search node {}", node.address))
             });
-            (request, outcome)
+            (request, outcome, is_serving)
         }))
     });
     calls.collect()

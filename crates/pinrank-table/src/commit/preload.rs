@@ -1,5 +1,5 @@
 //! Has search nodes load the files of a version before it is published, so that no search waits
-//! for them. If that fails, searches load them on demand.
+//! for them. A write whose segments they cannot read fails, because its commit would stop all searches.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ const MIN_ENCODED_PATCH_BYTES: u64 = 1 << 20;
 pub enum Readiness {
     /// A client waits for them: as soon as one replica of each can be searched.
     OneReplica,
+    /// The same, or when the nodes have no room for them, because the write must work on a full cluster.
+    OneReplicaOrNoRoom,
     /// They replace segments that are being searched: when every replica is as fast as it gets.
     AllReplicas,
 }
@@ -89,7 +91,8 @@ pub trait Preloader: Send + Sync + 'static {
 
     /// Returns when `added` has `readiness`, not counting the nodes that fail or do not answer.
     /// Under [`Readiness::OneReplica`] it fails if the nodes have no room for the rows, and then they
-    /// hold none of them.
+    /// hold none of them. It fails with `UNAVAILABLE` if no node has loaded a segment, and one that
+    /// answers cannot reach its file.
     async fn preload_segments(
         &self,
         table_id: TableId,
@@ -168,27 +171,23 @@ impl TableWriter {
         }
         let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
         let schema = entry.schema.as_ref().unwrap_or(&snapshot.schema);
-        let may_be_refused = match mutation {
+        let readiness = match mutation {
             Mutation::Upsert(_) => {
                 measure_phase("capacity", self.check_upsert_capacity(snapshot, &added_segments))
                     .await?;
-                true
+                Readiness::OneReplica
             }
             Mutation::Merge(_) | Mutation::MergeBlobs(_) | Mutation::Update { .. }
                 if count_rows(&entry.added_segments) > MAX_UNCHECKED_ROW_COUNT =>
             {
                 self.check_copy_capacity(snapshot, entry).await?;
-                true
+                Readiness::OneReplica
             }
-            _ => false,
-        };
-        let readiness = match mutation {
             Mutation::Compact { .. } => Readiness::AllReplicas,
-            _ => Readiness::OneReplica,
+            _ => Readiness::OneReplicaOrNoRoom,
         };
         let preload = preloader.preload_segments(table_id, schema, &added_segments, readiness);
-        let outcome = measure_phase("preload", preload).await;
-        if may_be_refused { outcome } else { Ok(()) }
+        measure_phase("preload", preload).await
     }
 
     /// Counts the segments of earlier upserts, committed or not. Checks run concurrently, and count
