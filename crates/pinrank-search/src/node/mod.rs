@@ -128,7 +128,7 @@ impl SearchNode {
     /// Adds the handlers for ranking, finding rows, taking rows, preloading and reports.
     pub fn add_routes(&self, router: &mut Router) {
         self.service.add_routes(router);
-        peer_copies::add_routes(router, &self.service.segments, self.service.tables.patch_files());
+        peer_copies::add_routes(router, &self.service.segments);
         let recovery = self.recovery.clone();
         router.add(move |request: GetNodeReport| recovery.clone().create_report(request));
     }

@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pinrank_core::Result;
-
 use crate::{BlocklistEdit, LogEntry, Snapshot};
 
 /// A committed version with the changes of some writes applied in order.
@@ -35,14 +33,11 @@ impl Draft {
         &self.current
     }
 
-    /// Applies the changes of one write. On an error the draft is unchanged.
-    pub fn apply_entry(&mut self, entry: &LogEntry) -> Result<()> {
-        if !entry.is_empty() {
-            self.current = Arc::new(self.current.apply(entry)?);
-            self.operations.insert(entry.operation.clone());
-            self.blocklist_edits.extend_from_slice(&entry.blocklist_edits);
-        }
-        Ok(())
+    /// Adds the changes of one write. `next` is [`Self::current`] with `entry` applied.
+    pub fn add_entry(&mut self, entry: &LogEntry, next: Snapshot) {
+        self.current = Arc::new(next);
+        self.operations.insert(entry.operation.clone());
+        self.blocklist_edits.extend_from_slice(&entry.blocklist_edits);
     }
 
     /// Returns the one entry that has the effect of all applied entries, if they have any.

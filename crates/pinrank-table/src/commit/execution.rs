@@ -153,6 +153,7 @@ impl TableWriter {
         let (mut snapshot, mut preloaded_files, mut stale_count) =
             (first_snapshot.clone(), HashSet::new(), 0);
         let (mut permit, mut active_write, mut attempt_count) = (Permit::default(), None, 0);
+        let mut conflict_count = 0;
         loop {
             self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
             // The copies inherit the patches of a feed that ran during their long preload.
@@ -182,7 +183,7 @@ impl TableWriter {
             // This rebase leaves little for the one in the queue, which other writes wait for.
             let outcome;
             (change, outcome) = match change.rebase(&snapshot) {
-                true => measure_phase("commit", self.submit_change(change)).await?,
+                true => measure_phase("commit", self.submit_change(change, conflict_count)).await?,
                 false => (change, Outcome::Stale),
             };
             permit = permit.keep_exclusion();
@@ -208,6 +209,7 @@ impl TableWriter {
                 }
                 Outcome::CompareFailed { is_head_unchanged } => {
                     metrics::count_retry("compare_failed");
+                    conflict_count += 1;
                     // The catalog client may have left an attempt of the transaction in flight.
                     // Only a restore has a comparison that can hold again.
                     *may_commit_late = matches!(*request.mutation, Mutation::Restore { .. });

@@ -5,6 +5,8 @@ pinrank_core::define_metrics! {
         "Time from the end of a write's input to its acknowledgment", &["operation"];
     GROUP_WRITES: Histogram = "pinrank_commit_group_writes",
         "Writes in one commit", vec![1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0];
+    DETACHED_GROUPS: IntCounter = "pinrank_commit_detached_groups_total",
+        "Commits that small writes overtook, because the upload of their log entry was late";
     FAILOVERS: IntCounter = "pinrank_commit_failovers_total",
         "Writes sent to another coordinator because one failed, or failed a probe";
     DELEGATED_REWRITES: IntCounter = "pinrank_compaction_delegated_rewrites_total",

@@ -1,9 +1,12 @@
 //! Group commit: one task for each table orders the waiting writes and commits them together.
 //!
-//! The task waits for nothing but its own transaction. It starts from the newest version that this
-//! node has seen, and the transaction's comparison proves that to be the head.
+//! The task starts from the newest version that this node has seen, and the transaction's comparison
+//! proves that to be the head. A small write waits for no upload: its group needs none, and a group
+//! whose upload delays it continues outside the queue.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +17,7 @@ use pinrank_core::api::{Acknowledgment, Origin};
 use pinrank_core::{Error, Result, SnapshotId, TableId};
 use pinrank_rpc::trace::record_phase;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::change::Change;
 use super::change::proposal::Proposal;
@@ -35,8 +38,18 @@ const RESERVED_OPERATION_COUNT: usize =
     24 + PreparedRecord::OPERATION_COUNT + Catalog::CHECKPOINT_OPERATION_COUNT;
 /// A group whose acknowledgments list this many integer IDs is full. One more write can list 100,000.
 const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
-/// The part of an inline log entry, and of the history's record, that row positions may take.
-const MAX_POSITION_BYTES: usize = MAX_INLINE_BYTES / 8 * 7;
+/// The estimated size of the log entry, and of the history's record, up to which writes share a group.
+const MAX_GROUP_BYTES: usize = MAX_INLINE_BYTES / 8 * 7;
+/// The same if all of them are small writes, whose acknowledgments list no IDs. One such write alone
+/// can have 310 KiB.
+const MAX_SMALL_GROUP_BYTES: usize = 256 << 10;
+/// How long a small write waits for the uploads of other groups. It is multiplied by
+/// [`UPLOAD_TIMEOUT_FACTOR`] for each conflict of the uploading write, so that a slow upload can commit.
+const MIN_UPLOAD_TIMEOUT: Duration = Duration::from_millis(500);
+const UPLOAD_TIMEOUT_FACTOR: u32 = 4;
+const MAX_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// A group that needs no upload is prepared sooner.
+const MIN_DETACHMENT_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONTENTION_BACKOFF_MS: u64 = 50;
 
 /// What became of a change in the queue.
@@ -54,6 +67,10 @@ pub(super) enum Outcome {
 
 struct Submission {
     change: Box<Change>,
+    is_small_write: bool,
+    submission_time: Instant,
+    /// How long small writes wait for the upload of its log entry.
+    upload_timeout: Duration,
     /// When the queue added the change to a group.
     admission_time: Option<Instant>,
     reply: oneshot::Sender<(Box<Change>, Option<Instant>, Result<Outcome>)>,
@@ -85,27 +102,35 @@ pub(super) struct CommitQueues(Mutex<HashMap<TableId, mpsc::UnboundedSender<Subm
 
 impl TableWriter {
     /// Offers `change` to the next group of its table, and returns it with the outcome.
+    /// `conflict_count` is the number of its transactions that have failed.
     pub(super) async fn submit_change(
         &self,
         change: Box<Change>,
+        conflict_count: u32,
     ) -> Result<(Box<Change>, Outcome)> {
         let ((reply, outcome), start_time) = (oneshot::channel(), Instant::now());
+        let factor = UPLOAD_TIMEOUT_FACTOR.saturating_pow(conflict_count);
+        let submission = Submission {
+            is_small_write: change.get_class(0).is_small_write(),
+            submission_time: start_time,
+            upload_timeout: (MIN_UPLOAD_TIMEOUT * factor).min(MAX_UPLOAD_TIMEOUT),
+            change,
+            admission_time: None,
+            reply,
+        };
         {
-            let (table_id, mut senders) = (change.request.table_id, self.queues.0.lock());
+            let (table_id, mut senders) =
+                (submission.change.request.table_id, self.queues.0.lock());
             if senders.get(&table_id).is_none_or(|sender| sender.is_closed()) {
                 let (sender, receiver) = mpsc::unbounded_channel();
-                let table_name = change.request.table_name.clone();
-                let queue = TableQueue {
-                    writer: self.clone(),
-                    table_name,
-                    table_id,
-                    receiver,
-                    deferred: None,
-                };
+                let table_name = submission.change.request.table_name.clone();
+                let committer =
+                    GroupCommitter { writer: self.clone(), table_name, table_id }.into();
+                let queue = TableQueue { committer, receiver, waiting: VecDeque::new() };
                 tokio::spawn(queue.commit_until_idle());
                 senders.insert(table_id, sender);
             }
-            senders[&table_id].send(Submission { change, admission_time: None, reply }).ok();
+            senders[&table_id].send(submission).ok();
         }
         let (change, admission_time, outcome) =
             outcome.await.map_err(|_| Error::commit_unknown("the commit queue stopped"))?;
@@ -122,8 +147,9 @@ struct Group {
     writes: Vec<WriteRecord>,
     /// The members' own comparisons and operations.
     transaction: Transaction,
-    /// The size of the row positions in the members' entries.
-    position_bytes: usize,
+    /// The sum, over the members, of the larger of the estimates of their entry and their record.
+    byte_count: usize,
+    small_write_count: usize,
 }
 
 impl Group {
@@ -145,6 +171,33 @@ impl Group {
             })
     }
 
+    /// Returns whether `submission`, with `byte_count` bytes, makes no write of the group need a file
+    /// that it would not need alone, and does not make a small write need one.
+    fn has_room_for(&self, submission: &Submission, byte_count: usize) -> bool {
+        let total_bytes = self.byte_count + byte_count;
+        match self.small_write_count + usize::from(submission.is_small_write) {
+            _ if self.members.is_empty() => true,
+            0 => self.byte_count > MAX_GROUP_BYTES || total_bytes <= MAX_GROUP_BYTES,
+            count if count <= self.members.len() => total_bytes <= MAX_GROUP_BYTES,
+            _ => total_bytes <= MAX_SMALL_GROUP_BYTES,
+        }
+    }
+
+    /// Returns the size up to which the entry and the record are stored in the catalog. With a small
+    /// write, it exceeds any error of the estimate.
+    fn get_max_inline_bytes(&self) -> usize {
+        match self.small_write_count {
+            0 => MAX_INLINE_BYTES,
+            _ => MAX_INLINE_BYTES + 2 * self.byte_count,
+        }
+    }
+
+    /// Returns how long small writes wait for the group's upload, unless it has none.
+    fn get_upload_timeout(&self) -> Option<Duration> {
+        let timeouts = self.members.iter().map(|(member, _)| member.upload_timeout);
+        timeouts.max().filter(|_| self.small_write_count == 0)
+    }
+
     /// Returns `submission` if it must wait for the next group, because with it the log entry would
     /// need a file. The queue and every node would then wait for a worker.
     fn add_submission(
@@ -159,24 +212,35 @@ impl Group {
             return None;
         }
         let mut proposal = change.create_proposal(&snapshot, self.draft.base().id.version + 1);
-        let position_bytes = self.position_bytes + proposal.entry.count_position_bytes();
-        if (1..=MAX_POSITION_BYTES).contains(&self.position_bytes)
-            && position_bytes > MAX_POSITION_BYTES
-        {
+        let entry_bytes = proposal.entry.estimate_bytes();
+        if !self.has_room_for(&submission, entry_bytes) {
+            return Some(submission);
+        }
+        let (change, sequence) = (&submission.change, self.members.len() as u32);
+        let effect = (!proposal.entry.is_empty()).then(|| {
+            let next = snapshot.apply(&proposal.entry)?;
+            Ok((change.create_record(sequence, &snapshot, &next), next))
+        });
+        let record_bytes = effect.iter().flatten().map(|(record, _)| record.estimate_bytes()).sum();
+        let byte_count = entry_bytes.max(record_bytes);
+        if !self.has_room_for(&submission, byte_count) {
             return Some(submission);
         }
         let (tables, token_id) = (&writer.context.tables, change.request.token_id);
         let admission = writer.list_quota.admit_lists(tables, token_id, &proposal.acknowledgment);
-        if let Err(error) = admission.and_then(|()| self.draft.apply_entry(&proposal.entry)) {
-            submission.send_outcome(Err(error));
-            return None;
+        match admission.and(effect.transpose()) {
+            Err(error) => {
+                submission.send_outcome(Err(error));
+                return None;
+            }
+            Ok(Some((record, next))) => {
+                self.draft.add_entry(&proposal.entry, next);
+                self.writes.push(record);
+            }
+            Ok(None) => {}
         }
-        self.position_bytes = position_bytes;
-        if !proposal.entry.is_empty() {
-            let sequence = self.members.len() as u32;
-            let record = change.create_record(sequence, &snapshot, self.draft.current());
-            self.writes.push(record);
-        }
+        self.byte_count += byte_count;
+        self.small_write_count += usize::from(submission.is_small_write);
         for (segment_id, ids) in proposal.segment_ids.drain(..) {
             writer.recent_segments.insert_segment(segment_id, ids);
         }
@@ -191,12 +255,10 @@ impl Group {
 }
 
 struct TableQueue {
-    writer: TableWriter,
-    table_name: String,
-    table_id: TableId,
+    committer: Arc<GroupCommitter>,
     receiver: mpsc::UnboundedReceiver<Submission>,
-    /// The submission that the previous group could not admit.
-    deferred: Option<Submission>,
+    /// The submissions that precede those of `receiver`.
+    waiting: VecDeque<Submission>,
 }
 
 impl TableQueue {
@@ -220,52 +282,104 @@ impl TableQueue {
                 sleep(Duration::from_millis(rand::random_range(0..=max_backoff_ms))).await;
             }
             // Submissions are sent under this lock, so none can arrive after the check.
-            let mut senders = self.writer.queues.0.lock();
-            if self.deferred.is_none() && self.receiver.is_empty() {
-                senders.remove(&self.table_id);
+            let mut senders = self.committer.writer.queues.0.lock();
+            if self.waiting.is_empty() && self.receiver.is_empty() {
+                senders.remove(&self.committer.table_id);
                 return;
             }
         }
     }
 
     fn take_submission(&mut self) -> Option<Submission> {
-        self.deferred.take().or_else(|| self.receiver.try_recv().ok())
+        self.waiting.pop_front().or_else(|| self.receiver.try_recv().ok())
     }
 
     async fn collect_group(&mut self) -> Result<Group> {
-        let draft = Draft::new(self.writer.context.tables.get_newest_seen(self.table_id).await?);
+        let GroupCommitter { writer, table_id, .. } = &*self.committer;
+        let draft = Draft::new(writer.context.tables.get_newest_seen(*table_id).await?);
         let mut group = Group {
             draft,
             members: Vec::new(),
             stale: Vec::new(),
             writes: Vec::new(),
             transaction: Transaction::default(),
-            position_bytes: 0,
+            byte_count: 0,
+            small_write_count: 0,
         };
         while let Some(submission) = self.take_submission() {
-            if !group.can_admit(&submission) {
-                self.deferred = Some(submission);
+            let deferred = match group.can_admit(&submission) {
+                false => Some(submission),
+                true if submission.reply.is_closed() => None,
+                true => group.add_submission(submission, &self.committer.writer),
+            };
+            if let Some(submission) = deferred {
+                self.waiting.push_front(submission);
                 break;
-            }
-            if !submission.reply.is_closed() {
-                self.deferred = group.add_submission(submission, &self.writer);
-                if self.deferred.is_some() {
-                    break;
-                }
             }
         }
         Ok(group)
     }
 
     /// Sends each submission its outcome. Returns false if another node committed first.
-    async fn commit_group(&self, mut group: Group) -> bool {
-        let outcomes = match group.members.is_empty() {
-            true => Vec::new(),
-            false => self
-                .submit_transaction(&mut group)
-                .await
-                .unwrap_or_else(|error| group.members.iter().map(|_| Err(error.clone())).collect()),
-        };
+    ///
+    /// A group whose upload delays a small write is detached from the queue. Its transaction then
+    /// competes with the later ones, like that of another node.
+    async fn commit_group(&mut self, mut group: Group) -> bool {
+        let (stale, mut has_no_conflict) = (std::mem::take(&mut group.stale), true);
+        if !group.members.is_empty() {
+            let (committer, upload_timeout) = (self.committer.clone(), group.get_upload_timeout());
+            let mut preparation = Box::pin(async move {
+                let version = committer.complete_transaction(&mut group).await;
+                (committer, group, version)
+            });
+            tokio::select! {
+                biased;
+                (committer, group, version) = &mut preparation => {
+                    has_no_conflict = committer.commit_group(group, version).await
+                }
+                () = self.wait_for_delayed_write(&stale, upload_timeout) => {
+                    metrics::DETACHED_GROUPS.inc();
+                    tokio::spawn(async move {
+                        let (committer, group, version) = preparation.await;
+                        committer.commit_group(group, version).await
+                    });
+                }
+            }
+        }
+        stale.into_iter().for_each(|submission| submission.send_outcome(Ok(Outcome::Stale)));
+        has_no_conflict
+    }
+
+    /// Returns once a small write, in `stale` or behind the current group, has waited for `timeout`.
+    async fn wait_for_delayed_write(&mut self, stale: &[Submission], timeout: Option<Duration>) {
+        let Some(timeout) = timeout else { return pending().await };
+        sleep(MIN_DETACHMENT_DELAY).await;
+        loop {
+            if let Some(oldest) = stale.iter().chain(&self.waiting).find(|item| item.is_small_write)
+            {
+                return sleep_until(oldest.submission_time + timeout).await;
+            }
+            let Some(submission) = self.receiver.recv().await else { return pending().await };
+            self.waiting.push_back(submission);
+        }
+    }
+}
+
+/// The log entry and the history's record of a group, unless it changes nothing.
+type PreparedVersion = Option<(PreparedAppend, PreparedRecord)>;
+
+struct GroupCommitter {
+    writer: TableWriter,
+    table_name: String,
+    table_id: TableId,
+}
+
+impl GroupCommitter {
+    /// Sends each member its outcome. Returns false if another transaction committed first.
+    async fn commit_group(&self, mut group: Group, version: Result<PreparedVersion>) -> bool {
+        let outcomes = async { self.submit_transaction(&mut group, version?).await }.await;
+        let outcomes = outcomes
+            .unwrap_or_else(|error| group.members.iter().map(|_| Err(error.clone())).collect());
         let has_conflict = outcomes.iter().any(|outcome| {
             matches!(outcome, Ok(Outcome::CompareFailed { is_head_unchanged: false }))
         });
@@ -275,14 +389,16 @@ impl TableQueue {
             }
             submission.send_outcome(outcome);
         }
-        group.stale.into_iter().for_each(|submission| submission.send_outcome(Ok(Outcome::Stale)));
         !has_conflict
     }
 
     /// Returns the outcome of each member.
-    async fn submit_transaction(&self, group: &mut Group) -> Result<Vec<Result<Outcome>>> {
+    async fn submit_transaction(
+        &self,
+        group: &mut Group,
+        append: PreparedVersion,
+    ) -> Result<Vec<Result<Outcome>>> {
         let tables = &self.writer.context.tables;
-        let append = self.complete_transaction(group).await?;
         // The request records make the transaction idempotent.
         let result =
             tables.catalog().commit_with_checkpoint(std::mem::take(&mut group.transaction)).await?;
@@ -314,10 +430,8 @@ impl TableQueue {
     }
 
     /// Adds the log entry, the history's record, the request records and the reads that explain a failure.
-    async fn complete_transaction(
-        &self,
-        group: &mut Group,
-    ) -> Result<Option<(PreparedAppend, PreparedRecord)>> {
+    async fn complete_transaction(&self, group: &mut Group) -> Result<PreparedVersion> {
+        let max_inline_bytes = group.get_max_inline_bytes();
         let Group { draft, members, writes, transaction, .. } = group;
         let (tables, base) = (&self.writer.context.tables, draft.base());
         let entry = draft.create_entry(members.len() as u32);
@@ -351,8 +465,18 @@ impl TableQueue {
                     tables.record_copy(base, origin, transaction).await?;
                 }
                 let (append, record) = tokio::try_join!(
-                    tables.prepare_append(&self.table_name, base, entry),
-                    PreparedRecord::new(tables, self.table_id, std::mem::take(writes))
+                    tables.prepare_append_with_limit(
+                        &self.table_name,
+                        base,
+                        entry,
+                        max_inline_bytes
+                    ),
+                    PreparedRecord::with_limit(
+                        tables,
+                        self.table_id,
+                        std::mem::take(writes),
+                        max_inline_bytes
+                    )
                 )?;
                 *transaction = record.attach_to(std::mem::take(transaction), append.snapshot());
                 if append.create_ticket().or(record.create_ticket()).is_some() {

@@ -28,6 +28,7 @@ pub(super) const FINGERPRINT_LEVELS: [FormatLevel; 2] =
 
 /// The name of every write that changes no row and that no client sees.
 pub(crate) const COMPACTION_OPERATION: &str = "compact";
+pub(crate) const LIFTING_OPERATION: &str = "lift_takedown";
 
 /// One write. Executing it any number of times, on any nodes, applies it at most once.
 #[derive(Serialize, Deserialize)]
@@ -178,6 +179,13 @@ pub(super) enum WriteClass {
     Bulk,
 }
 
+impl WriteClass {
+    /// Returns whether a write of this class must wait for no fetch worker and no store.
+    pub fn is_small_write(self) -> bool {
+        matches!(self, Self::SmallDelete | Self::SmallTakedown | Self::SmallUpdate)
+    }
+}
+
 impl Mutation {
     /// Returns the name that the version list and the metrics show.
     pub(super) fn get_name(&self) -> &'static str {
@@ -187,7 +195,7 @@ impl Mutation {
             Self::Update { .. } => "update",
             Self::Delete { .. } => "delete",
             Self::TakeDown { .. } => "take_down",
-            Self::LiftTakedown { .. } => "lift_takedown",
+            Self::LiftTakedown { .. } => LIFTING_OPERATION,
             Self::Compact { .. }
             | Self::CompactPatches { .. }
             | Self::CompactBlocklist
@@ -258,9 +266,7 @@ impl Mutation {
 
     /// Returns whether the write changes a few IDs without input, or has only a predicate.
     pub(super) fn may_be_takedown(&self) -> bool {
-        use WriteClass::{SmallDelete, SmallTakedown, SmallUpdate};
-        matches!(self.get_class(), SmallDelete | SmallTakedown | SmallUpdate)
-            || self.has_only_predicate()
+        self.get_class().is_small_write() || self.has_only_predicate()
     }
 
     pub(super) fn has_only_predicate(&self) -> bool {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::GarbagePlan;
 use super::view::TableView;
-use crate::log::{Payload, TableLog};
+use crate::log::{MAX_INLINE_BYTES, Payload, TableLog};
 use crate::metrics;
 
 /// The number of files in one transaction: about 500 KiB of tombstones.
@@ -47,7 +47,7 @@ impl TableLog {
     /// Replaces the dead checkpoints and log records with a sweep, unless another collector has
     /// taken a step since `view`.
     pub(super) async fn commit_plan(&self, view: &TableView, plan: GarbagePlan) -> Result<()> {
-        let (files, upload) = Payload::write(&self.storage, plan.files).await?;
+        let (files, upload) = Payload::write(&self.storage, plan.files, MAX_INLINE_BYTES).await?;
         let sweep =
             Sweep { files, tombstone_count: 0, trimmed_version: view.collector.base_version };
         let record = CollectorRecord { base_version: plan.base_version, sweep: Some(sweep) };

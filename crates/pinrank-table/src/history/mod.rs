@@ -12,6 +12,7 @@ mod copy;
 mod entry;
 mod feed;
 mod indexer;
+mod lifted_bars;
 mod loss;
 mod merge;
 mod position;

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::FileRenaming;
 use crate::keys::TableKeys;
-use crate::log::{Payload, PayloadUpload};
+use crate::log::{MAX_INLINE_BYTES, Payload, PayloadUpload};
 use crate::{PayloadFormat, RowAddress, SegmentEntry, Snapshot, Tables};
 
 const MAX_QUICK_ROW_COUNT: u64 = 16_384;
+/// About what a write or one of its lists of rows takes in a record, besides those rows.
+const ITEM_BYTES: usize = 48;
 
 /// The catalog value of one version, until it is indexed.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +36,17 @@ pub(crate) struct WriteRecord {
     pub token_id: Option<TokenId>,
     pub reason: String,
     pub rows: ChangedRows,
+}
+
+impl WriteRecord {
+    /// Estimates the encoded size, in time that does not depend on the number of rows.
+    pub fn estimate_bytes(&self) -> usize {
+        let ChangedRows { ids, positions, patch_files } = &self.rows;
+        let list_bytes = (ids.iter().map(|(_, ids)| ids.count_bytes()))
+            .chain(positions.iter().map(|(_, _, positions)| positions.serialized_size()))
+            .chain(patch_files.iter().map(|rows| rows.excluded_ids.count_bytes()));
+        list_bytes.chain([self.reason.len()]).map(|byte_count| ITEM_BYTES + byte_count).sum()
+    }
 }
 
 /// The rows of one write. A row that is both deleted and inserted is updated.
@@ -189,13 +202,23 @@ impl PreparedRecord {
     /// Encodes `writes`. It needs I/O only if they are too large for the catalog, or at format level 1.
     /// Call it after reading the commit's base.
     pub async fn new(tables: &Tables, table_id: TableId, writes: Vec<WriteRecord>) -> Result<Self> {
+        Self::with_limit(tables, table_id, writes, MAX_INLINE_BYTES).await
+    }
+
+    /// Like [`Self::new`]. The record needs a file only above `max_inline_bytes`.
+    pub async fn with_limit(
+        tables: &Tables,
+        table_id: TableId,
+        writes: Vec<WriteRecord>,
+        max_inline_bytes: usize,
+    ) -> Result<Self> {
         // A cached level can predate the base, and a version without a record would end the history.
         let (catalog, level) = (tables.catalog(), FormatLevel::RELEASE_0_3);
         if catalog.get_format_level() < level && catalog.read_format_level().await? < level {
             return Ok(Self { writes: None, upload: PayloadUpload(None) });
         }
         let (writes, upload) =
-            Payload::write(&tables.storage().for_table(table_id), writes).await?;
+            Payload::write(&tables.storage().for_table(table_id), writes, max_inline_bytes).await?;
         Ok(Self { writes: Some(writes), upload })
     }
 

@@ -8,7 +8,7 @@ use pinrank_core::{Result, SnapshotId, TableId};
 use pinrank_storage::UploadTicket;
 
 use super::payload::PayloadUpload;
-use super::{LogEntry, LogRecord, Payload, TableState};
+use super::{LogEntry, LogRecord, MAX_INLINE_BYTES, Payload, TableState};
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key};
 use crate::retention::validate_retention;
 use crate::{Snapshot, Tables};
@@ -71,7 +71,8 @@ impl Tables {
         let condition = Compare::absent(format_head_key(name)?);
         let snapshot = Snapshot::create(table_id, &entry)?;
         let keys = TableKeys(snapshot.id.table_id);
-        let mut prepared = self.prepare_version(name, condition, snapshot, entry).await?;
+        let mut prepared =
+            self.prepare_version(name, condition, snapshot, entry, MAX_INLINE_BYTES).await?;
         let state = TableState { name: name.to_owned(), retention, floor: 1 };
         prepared.transaction.success.extend([
             Operation::put(keys.state_key(), encode_value(&state)),
@@ -90,8 +91,20 @@ impl Tables {
         base: &Snapshot,
         entry: LogEntry,
     ) -> Result<PreparedAppend> {
+        self.prepare_append_with_limit(name, base, entry, MAX_INLINE_BYTES).await
+    }
+
+    /// Like [`Self::prepare_append`]. The entry needs a file only above `max_inline_bytes`.
+    pub(crate) async fn prepare_append_with_limit(
+        &self,
+        name: &str,
+        base: &Snapshot,
+        entry: LogEntry,
+        max_inline_bytes: usize,
+    ) -> Result<PreparedAppend> {
         let (snapshot, entry) = base.apply_without_blocking(entry).await?;
-        self.prepare_version(name, compare_head(name, base.id), snapshot, entry).await
+        self.prepare_version(name, compare_head(name, base.id), snapshot, entry, max_inline_bytes)
+            .await
     }
 
     /// Adds a version whose transaction succeeded to this node's cache, and returns it.
@@ -109,12 +122,13 @@ impl Tables {
         condition: Compare,
         mut snapshot: Snapshot,
         entry: LogEntry,
+        max_inline_bytes: usize,
     ) -> Result<PreparedAppend> {
         let Snapshot { id, ref mut summary, .. } = snapshot;
         summary.cluster_time_ms = summary.cluster_time_ms.max(self.clock().read_time_ms().await?);
         summary.advance_unix_time();
         let (payload, upload) =
-            Payload::write(&self.storage().for_table(id.table_id), entry).await?;
+            Payload::write(&self.storage().for_table(id.table_id), entry, max_inline_bytes).await?;
         let record = LogRecord { id, summary: summary.clone(), payload };
         let operations = [
             Operation::put(format_head_key(name)?, encode_value(&id)),

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlocklistEdit, DroppedBlobEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 
+/// About what a change takes in an encoded entry, besides its positions, values and IDs.
+const CHANGE_BYTES: usize = 24;
+
 /// The changes of one commit. [`Snapshot::apply`] applies them in the order of the fields.
 /// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last four.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,14 +137,26 @@ impl LogEntry {
             + usize::from(self.dropped_blobs.is_some())
     }
 
-    /// Returns the encoded size of the deleted and the patched positions.
-    pub(crate) fn count_position_bytes(&self) -> usize {
-        let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
+    /// Estimates the encoded size without the schema, in time that does not depend on the number of rows.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        let patches = || self.patch_edits.iter().flat_map(|edit| &edit.added);
         let deleted = self.deleted_rows.iter().map(|(_, positions)| positions);
-        deleted
-            .chain(patches.map(|patch| &patch.positions))
+        let positions = deleted.chain(patches().map(|patch| &patch.positions));
+        // The patches of one update share their values, which are stored once.
+        let value_bytes = patches().map(|patch| patch.values.count_inline_bytes()).max();
+        let blocklist_bytes = self.blocklist_edits.iter().map(|edit| match edit {
+            BlocklistEdit::Append(change) => {
+                change.ids.count_bytes() + change.entry.as_ref().map_or(0, |bar| bar.reason.len())
+            }
+            _ => 0,
+        });
+        positions
             .map(RoaringBitmap::serialized_size)
-            .sum()
+            .chain(value_bytes)
+            .chain(blocklist_bytes)
+            .sum::<usize>()
+            + size_of_val(&self.added_segments[..])
+            + CHANGE_BYTES * self.count_changes()
     }
 
     /// Iterates over the patch, key, bar and index files that the entry names, with repetitions.

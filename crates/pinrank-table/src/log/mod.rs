@@ -26,7 +26,7 @@ pub(crate) use self::state::TableState;
 use crate::VersionSummary;
 use crate::keys::TableKeys;
 
-/// The number of log records in one catalog read: at most 16 MiB.
+/// The number of log records in one catalog read: at most 16 MiB, or 80 MiB of the longest takedowns.
 const PAGE_RECORD_COUNT: u64 = 256;
 /// A read of at most this many current records usually has a query waiting for it.
 const MAX_URGENT_RECORD_COUNT: u64 = 16;

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::PayloadFormat;
 
-/// The size limit of a value that is stored in the catalog itself. It holds the patches that a
-/// compaction inherits from a feed. With a larger log entry, the next commit and every node wait for
-/// a worker.
+/// The size limit of a value that is stored in the catalog itself, unless it belongs to a small write.
+/// It holds the patches that a compaction inherits from a feed. With a larger log entry, the next
+/// commit and every node wait for a worker.
 pub(crate) const MAX_INLINE_BYTES: usize = 64 << 10;
 
 /// An encoded `T`.
@@ -34,12 +34,16 @@ enum Location {
 pub(crate) struct PayloadUpload(pub Option<Upload>);
 
 impl<T: PayloadFormat> Payload<T> {
-    /// Encodes `value`, and uploads it if it is large.
-    pub async fn write(storage: &Storage, value: T) -> Result<(Self, PayloadUpload)> {
+    /// Encodes `value`, and uploads it if it exceeds `max_inline_bytes`.
+    pub async fn write(
+        storage: &Storage,
+        value: T,
+        max_inline_bytes: usize,
+    ) -> Result<(Self, PayloadUpload)> {
         let bytes =
             run_computation(!value.is_quick_to_encode(), move || Ok(value.encode())).await?;
         let mut upload = PayloadUpload(None);
-        Ok((Self::from_bytes(storage, bytes, &mut upload).await?, upload))
+        Ok((Self::store_bytes(storage, bytes, max_inline_bytes, &mut upload).await?, upload))
     }
 
     /// Stores an encoded `T`, in `upload` if it is large.
@@ -48,7 +52,16 @@ impl<T: PayloadFormat> Payload<T> {
         bytes: Bytes,
         upload: &mut PayloadUpload,
     ) -> Result<Self> {
-        let location = match bytes.len() <= MAX_INLINE_BYTES {
+        Self::store_bytes(storage, bytes, MAX_INLINE_BYTES, upload).await
+    }
+
+    async fn store_bytes(
+        storage: &Storage,
+        bytes: Bytes,
+        max_inline_bytes: usize,
+        upload: &mut PayloadUpload,
+    ) -> Result<Self> {
+        let location = match bytes.len() <= max_inline_bytes {
             true => Location::Inline(bytes),
             false => Location::File(upload.begin(storage).await?.write_file(bytes).await?),
         };

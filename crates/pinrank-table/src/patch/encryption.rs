@@ -7,13 +7,18 @@
 //! equal. It is deterministic, so a checkpoint stores equal values once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
-use pinrank_core::{Error, FileRef, Result};
+use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_rpc::{Request, Router};
 use pinrank_storage::{Storage, Upload};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::file_cache::DecodedFileCache;
 
@@ -22,12 +27,25 @@ const HEADER: &[u8] = b"PRVK\x01\0\0\0";
 const KEY_BYTES: usize = 32;
 /// A table uses one key, and the previous one while it is purged.
 const MAX_CACHED_KEY_COUNT: u64 = 20_000;
+/// After this time without the file, a node also asks the nodes that may have cached the key.
+const COPY_DELAY: Duration = Duration::from_millis(200);
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+const CONCURRENT_COPY_COUNT: usize = 4;
+
+/// Returns the contents of a key file, if it is cached.
+#[derive(Serialize, Deserialize)]
+struct CopyKey(FileId);
+
+impl Request for CopyKey {
+    const METHOD: &'static str = "table.copy_key";
+    type Response = Bytes;
+}
 
 /// The contents of a key file.
 #[derive(Clone)]
 pub(crate) struct ValueKey {
     pub file: FileRef,
-    pub(super) contents: Bytes,
+    contents: Bytes,
     cipher: Arc<LessSafeKey>,
 }
 
@@ -38,7 +56,7 @@ impl ValueKey {
         Self::decode(upload.write_file(contents.clone()).await?, &contents)
     }
 
-    pub(super) fn decode(file: FileRef, bytes: &[u8]) -> Result<Self> {
+    fn decode(file: FileRef, bytes: &[u8]) -> Result<Self> {
         let key = (bytes.strip_prefix(HEADER))
             .and_then(|key| UnboundKey::new(&AES_256_GCM_SIV, key).ok())
             .ok_or_else(|| Error::data_corrupted("the file is not a key of format version 1"))?;
@@ -88,13 +106,50 @@ impl ValueKeyCache {
         Self(DecodedFileCache::new(builder.max_capacity(MAX_CACHED_KEY_COUNT).build()))
     }
 
-    /// A read continues if its caller is cancelled.
+    /// The handler reads nothing, so two nodes never wait for each other.
+    pub fn add_routes(&self, router: &mut Router) {
+        let keys = self.0.clone();
+        router.add(move |CopyKey(file_id)| {
+            let keys = keys.clone();
+            async move {
+                let contents = keys.find_value(file_id).await.map(|key| key.contents);
+                contents.ok_or_else(|| Error::not_found(format!("key {file_id} is not cached")))
+            }
+        });
+    }
+
+    /// Reads the file, or another node's copy if the store or the workers do not answer. A read
+    /// continues if its caller is cancelled.
     pub async fn read_key(&self, storage: &Storage, file: FileRef) -> Result<ValueKey> {
         let storage = storage.clone();
-        let read = async move { ValueKey::decode(file, &storage.read_file(&file).await?) };
+        let read = async move {
+            let copy_late_key = async {
+                sleep(COPY_DELAY).await;
+                copy_key(&storage, file.id).await
+            };
+            let contents = tokio::select! {
+                biased;
+                outcome = storage.read_file(&file) => match outcome {
+                    Err(error) if error.is_retryable() => copy_key(&storage, file.id).await.ok_or(error)?,
+                    outcome => outcome?,
+                },
+                Some(contents) = copy_late_key => contents,
+            };
+            ValueKey::decode(file, &contents)
+        };
         let result = self.0.get_or_read(file.id, read).await;
         result.map_err(|error| error.with_context(format_args!("key file {}", file.id)))
     }
+}
+
+/// Returns the first copy that a coordinator or a search node provides.
+async fn copy_key(storage: &Storage, file_id: FileId) -> Option<Bytes> {
+    let call_node = |address: String| async move {
+        storage.rpc_client().call(&address, &CopyKey(file_id), COPY_TIMEOUT).await.ok()
+    };
+    let addresses = stream::iter(storage.list_table_followers());
+    let replies = addresses.map(call_node).buffer_unordered(CONCURRENT_COPY_COUNT);
+    replies.filter_map(std::future::ready).boxed().next().await
 }
 
 #[cfg(test)]

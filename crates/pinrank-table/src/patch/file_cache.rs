@@ -29,11 +29,6 @@ impl<V: Clone + Send + Sync + 'static> DecodedFileCache<V> {
         self.values.get(&file_id).await
     }
 
-    /// It does not wait for a read of the same file.
-    pub async fn insert_value(&self, file_id: FileId, value: V) {
-        self.values.insert(file_id, value).await;
-    }
-
     /// Returns the cached value, or else that of `read`, which continues if the caller is cancelled.
     pub async fn get_or_read(
         &self,

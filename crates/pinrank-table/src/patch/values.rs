@@ -127,6 +127,14 @@ impl PatchValues {
         }
     }
 
+    /// Returns the size of the values if they are inline, or else 0.
+    pub(crate) fn count_inline_bytes(&self) -> usize {
+        match self {
+            Self::Inline(bytes) | Self::Encrypted { ciphertext: bytes, .. } => bytes.len(),
+            Self::File(_) | Self::SparseFile(_) => 0,
+        }
+    }
+
     /// Returns the file, unless the values are inline.
     pub fn get_file(&self) -> Option<FileRef> {
         match self {
@@ -159,15 +167,8 @@ impl PatchFiles {
         self.keys.read_key(&self.storage, file).await
     }
 
-    /// Returns the contents of a key file, if it is cached.
-    pub async fn export_key(&self, file_id: FileId) -> Option<Bytes> {
-        self.keys.0.find_value(file_id).await.map(|key| key.contents)
-    }
-
-    /// Caches the key `file` from `contents`, which another node has exported.
-    pub async fn import_key(&self, file: FileRef, contents: Bytes) -> Result<()> {
-        self.keys.0.insert_value(file.id, ValueKey::decode(file, &contents)?).await;
-        Ok(())
+    pub(crate) fn add_routes(&self, router: &mut pinrank_rpc::Router) {
+        self.keys.add_routes(router);
     }
 
     /// Returns the decoded `values`, and caches their file.

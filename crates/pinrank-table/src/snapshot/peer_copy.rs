@@ -30,8 +30,9 @@ impl Request for CopySnapshot {
 }
 
 impl Tables {
-    /// Registers the handler. It loads nothing, so two nodes that start together never wait for each other.
+    /// Registers the handlers. They load nothing, so two nodes that start together never wait for each other.
     pub fn add_routes(&self, router: &mut Router) {
+        self.patch_files().add_routes(router);
         let open_tables = self.inner.open_tables.clone();
         router.add_with_payload(move |CopySnapshot { table_id, max_version }, _| {
             let cache = open_tables.find_cache(table_id);

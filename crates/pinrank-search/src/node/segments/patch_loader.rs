@@ -9,7 +9,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_bulk_computation;
 use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
-use pinrank_table::{PatchFiles, PatchList, PatchValues, SegmentRef, SegmentValues, Snapshot};
+use pinrank_table::{PatchFiles, PatchList, SegmentRef, SegmentValues, Snapshot};
 use tokio::sync::Semaphore;
 
 use super::cache::SegmentCache;
@@ -77,7 +77,7 @@ impl PatchLoader {
         }
     }
 
-    /// Copies the keys and values of `patches` that this node lacks and `peers` have.
+    /// Copies the values of `patches` that this node lacks and `peers` have.
     async fn copy_patches(
         &self,
         peers: &PeerCopies,
@@ -85,14 +85,6 @@ impl PatchLoader {
         segment: &LoadedSegment,
         patches: &PatchList,
     ) -> Result<()> {
-        for patch in patches.iter() {
-            if let PatchValues::Encrypted { key_file, .. } = patch.values
-                && self.files.export_key(key_file.id).await.is_none()
-                && let Some(contents) = peers.copy_key(reference, key_file).await
-            {
-                self.files.import_key(key_file, contents).await?;
-            }
-        }
         for file in patches.list_value_files() {
             let _guard = self.get_file_lock(file.id).lock_owned().await;
             if !segment.patches.retain_values(file.id)

@@ -16,7 +16,7 @@ use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{Error, FileId, FileRef, NodeId, Result};
 use pinrank_rpc::{Request, Router};
 use pinrank_storage::Storage;
-use pinrank_table::{PatchFiles, SegmentRef, SegmentValues, ValueIndex};
+use pinrank_table::{SegmentRef, SegmentValues, ValueIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -53,15 +53,6 @@ impl Request for CopyValues {
     const METHOD: &'static str = "search.copy_values";
     const IS_BULK: bool = true;
     type Response = (Bytes, ValueIndex);
-}
-
-/// Returns the contents of a key file.
-#[derive(Serialize, Deserialize)]
-struct CopyKey(FileId);
-
-impl Request for CopyKey {
-    const METHOD: &'static str = "search.copy_key";
-    type Response = Bytes;
 }
 
 /// Each copy is `None` if no other holder of the segment has it. The caller then reads the store.
@@ -114,10 +105,6 @@ impl PeerCopies {
             Ok(RecordBatch::try_new(batch.schema(), concatenate_pages(vec![batch])?)?)
         };
         Some(SegmentValues { batch: run_blocking(copy_batch).await.ok()?, index })
-    }
-
-    pub async fn copy_key(&self, segment: &SegmentRef, file: FileRef) -> Option<Bytes> {
-        self.call_holders(segment, file.id, CopyKey(file.id)).await
     }
 
     /// Returns the first reply, which has data of the file `file_id`.
@@ -173,7 +160,7 @@ fn encode_page(segment: &LoadedSegment, first_row: u32) -> Result<Bytes> {
 }
 
 /// The handlers answer only from what is loaded.
-pub(crate) fn add_routes(router: &mut Router, segments: &Arc<SegmentCache>, files: &PatchFiles) {
+pub(crate) fn add_routes(router: &mut Router, segments: &Arc<SegmentCache>) {
     let create_error = |id| Error::not_found(format!("file {id} is not loaded"));
     let cache = segments.clone();
     router.add(move |CopyRows { segment_id, first_row }| {
@@ -187,10 +174,5 @@ pub(crate) fn add_routes(router: &mut Router, segments: &Arc<SegmentCache>, file
             let values = segment?.patches.read_values(file_id)?;
             Ok((encode_batch(&values.batch)?, values.index.clone()))
         })
-    });
-    let files = files.clone();
-    router.add(move |CopyKey(file_id)| {
-        let files = files.clone();
-        async move { files.export_key(file_id).await.ok_or_else(|| create_error(file_id)) }
     });
 }

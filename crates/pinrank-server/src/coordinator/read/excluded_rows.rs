@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pinrank_catalog::FormatLevel;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, FileId, Result, RowIds};
+use pinrank_core::{Error, ErrorCode, FileId, Result, RowIds};
 use pinrank_table::{
     BlocklistReader, BlocklistRecord, ExcludedRows, Pin, RowSource, Snapshot, SnapshotSelector,
     TableSelector, sort_ids,
@@ -20,6 +20,15 @@ use super::cursor::Cursor;
 use crate::coordinator::{Coordinator, Reservation};
 
 const PAGE_ID_COUNT: usize = 16_384;
+
+/// The IDs that `versions` barred, and that are barred in the last of them.
+struct ExcludedBars {
+    /// Those of that version, or of a later one.
+    blocklist: BlocklistReader,
+    versions: RangeInclusive<u64>,
+    /// Those that `blocklist` lacks because they were lifted since, ascending.
+    lifted_ids: RowIds,
+}
 
 impl Coordinator {
     /// If `request` asks for that, sets its `takedown_version` and excludes the rows of `pin` that
@@ -37,35 +46,46 @@ impl Coordinator {
         let table = TableSelector::with_id(pin.table_name(), snapshot.id.table_id);
         let selector =
             request.takedown_version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
-        let later_pin = tables.pin_selected_table(table, selector).await;
-        let later_pin = later_pin.map_err(|error| error.with_context("takedown_version"))?;
+        let add_context = |error: Error| error.with_context("takedown_version");
+        let has_history = tables.catalog().get_format_level() >= FormatLevel::RELEASE_0_3;
+        // Nothing retains `takedown_version`. The latest version and the history also give its bars.
+        let later_pin = match tables.pin_selected_table(table, selector).await {
+            Err(error) if error.code == ErrorCode::SnapshotExpired && has_history => {
+                tables.pin_selected_table(table, SnapshotSelector::Latest).await
+            }
+            outcome => outcome,
+        };
+        let later_pin = later_pin.map_err(add_context)?;
         let (version, later) = (snapshot.id.version, later_pin.snapshot());
-        if later.id.version < version {
+        let takedown_version = *request.takedown_version.get_or_insert(later.id.version);
+        if takedown_version < version {
             return Err(Error::invalid_argument(format!(
-                "takedown_version is {}, but the read is of the later version {version}",
-                later.id.version
+                "takedown_version is {takedown_version}, but the read is of the later version {version}"
             )));
         }
-        request.takedown_version = Some(later.id.version);
         // The snapshot has no row of an earlier takedown.
         if later.blocklist.last_version <= version {
             return Ok(None);
         }
-        let (blocklist, versions) =
-            (later_pin.clone().open_blocklist().await?, version + 1..=later.id.version);
+        let (versions, mut lifted_ids) = (version + 1..=takedown_version, RowIds::default());
+        if takedown_version < later.id.version {
+            let listing = tables.list_lifted_ids(table, versions.clone(), later.id.version);
+            lifted_ids = listing.await.map_err(add_context)?;
+        }
+        let blocklist = later_pin.clone().open_blocklist().await?;
+        let bars = ExcludedBars { blocklist, versions, lifted_ids };
         if let Some(ids) = &request.vector_ids {
-            let unbarred_ids =
-                select_unbarred_ids(&blocklist, versions.clone(), ids.clone()).await?;
+            let unbarred_ids = select_unbarred_ids(&bars, ids.clone()).await?;
             let mut unbarred_ids = unbarred_ids.iter();
             if let Some(id) = ids.iter().find(|&id| unbarred_ids.next() != Some(id)) {
                 return Err(Error::not_found(format!("vector_ids: row {id} was taken down")));
             }
         }
         if let Some(ids) = request.ids.take() {
-            request.ids = Some(select_unbarred_ids(&blocklist, versions, ids).await?);
+            request.ids = Some(select_unbarred_ids(&bars, ids).await?);
             return Ok(None);
         }
-        let rows = self.find_barred_rows(snapshot, &blocklist, versions).await?;
+        let rows = self.find_barred_rows(snapshot, &bars).await?;
         if rows.is_empty() {
             return Ok(None);
         }
@@ -82,15 +102,17 @@ impl Coordinator {
         run_blocking(move || snapshot.exclude_rows(rows).map(Some)).await
     }
 
-    /// Returns the live rows of `snapshot` whose IDs `versions` barred.
+    /// Returns the live rows of `snapshot` whose IDs are among `bars`.
     async fn find_barred_rows(
         &self,
         snapshot: &Snapshot,
-        blocklist: &BlocklistReader,
-        versions: RangeInclusive<u64>,
+        ExcludedBars { blocklist, versions, lifted_ids }: &ExcludedBars,
     ) -> Result<ExcludedRows> {
-        let mut range = BlocklistRecord::select_versions(versions);
+        let mut range = BlocklistRecord::select_versions(versions.clone());
         let mut ids = read_ids(blocklist, &mut range).await?;
+        if !lifted_ids.is_empty() {
+            ids = ids.unite(lifted_ids);
+        }
         let mut positions = HashMap::<FileId, RoaringBitmap>::new();
         while !ids.is_empty() {
             let lookup = self.search.find_ids(snapshot, &[], &ids);
@@ -117,17 +139,14 @@ async fn read_ids(
     sort_ids(records.iter().map(|record| &record.id).collect()).await
 }
 
-async fn select_unbarred_ids(
-    blocklist: &BlocklistReader,
-    versions: RangeInclusive<u64>,
-    ids: RowIds,
-) -> Result<RowIds> {
-    let mut records = blocklist.find_records(sort_ids(ids.clone()).await?).await?;
+async fn select_unbarred_ids(bars: &ExcludedBars, ids: RowIds) -> Result<RowIds> {
+    let mut records = bars.blocklist.find_records(sort_ids(ids.clone()).await?).await?;
+    let (versions, lifted_ids) = (bars.versions.clone(), bars.lifted_ids.clone());
     run_blocking(move || {
         records.retain(|record| versions.contains(&record.version));
         let barred_ids =
             foldhash::HashSet::<_>::from_iter(records.iter().map(|record| record.id.as_ref()));
-        Ok(ids.iter().filter(|id| !barred_ids.contains(id)).collect())
+        Ok(ids.iter().filter(|id| !barred_ids.contains(id) && !lifted_ids.contains(*id)).collect())
     })
     .await
 }
