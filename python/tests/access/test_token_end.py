@@ -3,6 +3,7 @@
 import json
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import IncompleteRead
 
@@ -10,9 +11,10 @@ import pyarrow as pa
 import pytest
 
 import pinrank
-from support.data import create_table, generate_photos, replace_column
+from support.cluster import Cluster, wait_until
+from support.data import PHOTOS, create_table, generate_photos, replace_column
 from support.flight import StockClient, expect_error
-from support.http import open_connection, post_search
+from support.http import open_connection, post_action, post_search
 
 
 def test_search_whose_body_follows_the_revocation_is_refused(cluster, client, table):
@@ -88,3 +90,41 @@ def test_page_token_ends_with_the_token_of_its_first_page(cluster, client, table
     for page_token in [request["page_token"], page["next_page_token"]]:
         reply = post_search(cluster, table.name, third["token"], page_token=page_token)
         assert reply.json().get("code") == ("LEASE_LOST" if is_revoked else None)
+
+
+def test_revocation_without_its_call_ends_the_leases_of_the_token(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=2) as cluster, ThreadPoolExecutor(8) as executor:
+        client = pinrank.connect(cluster.urls[0], cluster.token)
+        table, token = create_table(client, "photos", PHOTOS), client.create_token("read")
+        reader = StockClient(cluster.urls[0], token["token"])
+        pin = {"table": "photos", "ttl_seconds": 3600}
+        for task in [executor.submit(reader.call_action, "pin", **pin) for _ in range(500)]:
+            task.result()
+        with table.pin(ttl_seconds=3600):
+            revoker = pinrank.connect(cluster.urls[1], cluster.token, retry_timeout=0.1)
+            revocation = executor.submit(revoker.revoke_token, token["token_id"])
+            while post_action(cluster, "list_tables", token["token"]):
+                assert not revocation.done() or not revocation.exception()
+            cluster.kill_node(1)
+            revocation.exception()
+            cluster.start_node(1)
+            wait_until(lambda: len(table.list_leases()) == 1)
+
+
+@pytest.mark.parametrize("kind", ["scan", "leased_scan", "feed"])
+def test_flight_stream_drops_its_buffered_rows(cluster, client, table_name, kind):
+    create_table(client, table_name, generate_photos(1500, blob_bytes=1000))
+    token = client.create_token("read")
+    reader = pinrank.connect(cluster.urls[0].replace("grpc", "flight"), token["token"])
+    table = reader.open_table(table_name)
+    if kind == "feed":
+        result = table.changes(0, columns=["image"])
+    else:
+        result = (table.pin() if kind == "leased_scan" else table).scan(columns=["image"])
+    next(result)
+    time.sleep(1)
+    client.revoke_token(token["token_id"])
+    # A stream has a heartbeat each second.
+    time.sleep(8)
+    with pytest.raises((pinrank.UnauthenticatedError, pinrank.LeaseLostError)):
+        next(result)

@@ -8,6 +8,8 @@ import re
 import shutil
 import socket
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
@@ -20,12 +22,15 @@ import trustme
 import pinrank
 import pinrank.aio
 from support.cluster import BINARY_PATH, REPOSITORY_ROOT, is_listening, wait_until
-from support.data import PHOTOS, QUERIES, create_table, generate_photos, get_ids
+from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_photos, get_ids
+from support.flight import StockClient, commit_write
 from support.http import post_search
 from support.oracle import assert_rows_equal, search_rows
 
 NGINX_PATH = shutil.which("nginx")
 TEMPORARY_PATH_KINDS = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+# Their default is 1 s here instead of 60 s, so that a test shows if the manual does not raise one.
+TIMEOUT_NAMES = ["send", "client_body", "grpc_send", "grpc_read", "proxy_send", "proxy_read"]
 
 pytestmark = pytest.mark.skipif(NGINX_PATH is None, reason="nginx is not on PATH")
 
@@ -33,7 +38,7 @@ pytestmark = pytest.mark.skipif(NGINX_PATH is None, reason="nginx is not on PATH
 class Proxy:
     """nginx before the first two nodes of `cluster`. `port` has TLS, and `plain_port` none."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, overrides):
         self.token, self.directory, self.ca_path = cluster.token, directory, directory / "ca.pem"
         authority, pem_path = trustme.CA(), directory / "proxy.pem"
         authority.cert_pem.write_to_path(self.ca_path)
@@ -49,6 +54,10 @@ class Proxy:
             block = block.replace(f"{host}.example.com:7401", urlsplit(node["http"]).netloc)
         listen = f"listen 127.0.0.1:{self.plain_port} http2; listen 127.0.0.1:{self.port}"
         block = block.replace("listen 443", listen).replace("/etc/nginx/pinrank.pem", str(pem_path))
+        for name, value in overrides.items():
+            block, count = re.subn(rf"{name} \w+;", f"{name} {value};", block)
+            assert count == 1
+        block = "".join(f"{name}_timeout 1s;" for name in TIMEOUT_NAMES) + block
         paths = "".join(f"{kind}_temp_path {directory / kind};" for kind in TEMPORARY_PATH_KINDS)
         # Under root, the default user must exist, and builds differ in its name.
         user = "user root;" if os.geteuid() == 0 else ""
@@ -77,8 +86,8 @@ class Proxy:
 
 
 @contextmanager
-def run_proxy(cluster, directory):
-    proxy = Proxy(cluster, directory)
+def run_proxy(cluster, directory, **overrides):
+    proxy = Proxy(cluster, directory, overrides)
     command = [NGINX_PATH, "-p", directory, "-e", "stderr", "-c", directory / "nginx.conf"]
     with subprocess.Popen(command) as process:
         try:
@@ -190,3 +199,66 @@ def test_invalid_forwarded_headers_are_refused(cluster, table, send_request):
     assert row["image"].startswith("http://outer.example.com/v1/blobs/")
     [row] = post_search(cluster, table.name, **body).json()["rows"]
     assert row["image"].startswith(cluster.nodes[0]["http"])
+
+
+def test_long_error_fits_the_default_buffer(cluster, client, table_name, tmp_path):
+    metadata = {f"撮影場所と権利情報についての説明文{index}": "x" for index in range(60)}
+    create_table(client, table_name, create_rows([1], [[1, 0]], iptc=[metadata]))
+    with run_proxy(cluster, tmp_path, grpc_buffer_size="4k") as proxy:
+        table = proxy.connect_client(retry_timeout=1).open_table(table_name)
+        with pytest.raises(pinrank.InvalidArgumentError):
+            table.count_rows("match(iptc, 'tram')")
+
+
+def test_calls_that_a_closing_connection_ignores_are_sent_again(cluster, table, tmp_path):
+    with (
+        run_proxy(cluster, tmp_path, keepalive_requests=20) as proxy,
+        ThreadPoolExecutor(8) as executor,
+    ):
+        tags = [f"tag-{index:03}" for index in range(300)]
+        list(executor.map(proxy.connect_client().open_table(table.name).create_tag, tags))
+    assert sorted(tag["tag"] for tag in table.list_tags()) == tags
+
+
+def test_lease_is_renewed_beside_a_paused_coordinator(private_cluster, tmp_path):
+    client = pinrank.connect(private_cluster.urls[0], private_cluster.token)
+    table = create_table(client, "photos", PHOTOS)
+    with run_proxy(private_cluster, tmp_path) as proxy:
+        snapshot = proxy.connect_client().open_table("photos").pin(ttl_seconds=10)
+        with private_cluster.pause_nodes(1):
+            # Five renewals have reached the paused coordinator after two TTLs.
+            time.sleep(35)
+            assert snapshot.lease in [lease["lease"] for lease in table.list_leases()]
+        assert snapshot.count_rows() == len(PHOTOS)
+
+
+def test_paused_consumer_keeps_its_stream(proxy, client, table_name):
+    rows, token = generate_photos(1000, blob_bytes=64 << 10), client.create_token("read")["token"]
+    table = create_table(client, table_name, rows)
+    reader = pinrank.connect(f"flight://127.0.0.1:{proxy.plain_port}", token)
+    with reader.open_table(table_name).scan(columns=["image"]) as result:
+        row_count = next(result).num_rows
+        # It would refuse a resume.
+        table.take_down([len(rows) - 1])
+        time.sleep(5)
+        assert row_count + sum(map(len, result)) == len(rows)
+
+
+def test_paused_source_keeps_its_write(proxy, table):
+    client = StockClient(f"grpc://127.0.0.1:{proxy.plain_port}", proxy.token, timeout=60)
+    rows = generate_photos(10, first_id=1000)
+    writer, reader = client.start_write(rows.schema, mode="upsert", table=table.name)
+    writer.write_table(rows)
+    time.sleep(3)
+    commit_write(writer, reader)
+    assert table.count_rows() == len(PHOTOS) + len(rows)
+
+
+def test_slow_actions_are_answered(private_cluster, tmp_path):
+    with run_proxy(private_cluster, tmp_path) as proxy, ThreadPoolExecutor(2) as executor:
+        client = StockClient(f"grpc://127.0.0.1:{proxy.plain_port}", proxy.token, timeout=60)
+        with private_cluster.pause_nodes(0, 1):
+            http_call = executor.submit(proxy.post_json, "/v1/actions/list_tables")
+            flight_call = executor.submit(client.call_action, "list_tables")
+            time.sleep(3)
+        assert http_call.result() == flight_call.result()

@@ -5,11 +5,12 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pytest
 import requests
 from pyarrow import flight
 
 from support.cluster import Cluster, wait_until
-from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_vectors
+from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_vectors, get_ids
 from support.flight import StockClient, expect_error
 from support.http import post_search
 
@@ -144,3 +145,27 @@ def test_pages_under_a_shared_lease_end_at_the_maximum_lease_age(tmp_path):
         next_page = {"page_token": page["next_page_token"]}
         wait_until(lambda: post_search(cluster, "photos", reader, **next_page).status_code == 410)
         assert post_search(cluster, "photos", page_token=admin_page["next_page_token"]).ok
+
+
+@pytest.mark.parametrize("has_liftings", [False, True])
+def test_partition_keeps_its_takedowns_after_their_version_expires(client, table, has_liftings):
+    table.set_retention(versions=1, seconds=0)
+    with table.pin() as snapshot:
+        table.take_down([0, 1, 2, 3])
+        takedown_version = table.lift_takedown([3]).version
+        options = {"exclude_takedowns": True, "takedown_version": takedown_version}
+        [partition] = snapshot.plan_search(QUERIES[:1], 100, partitions=1, exclude_takedowns=True)
+        expected_ids = get_ids(partition.read(client).to_arrow())
+        assert sorted(expected_ids) == list(range(3, len(PHOTOS)))
+        table.take_down([0, 3, 4, 5])
+        if has_liftings:
+            table.lift_takedown([0, 1, 3, 4])
+            table.take_down([1])
+
+        def is_expired():
+            table.collect_garbage()
+            return takedown_version not in [item["version"] for item in table.list_versions()]
+
+        wait_until(is_expired)
+        assert get_ids(partition.read(client).to_arrow()) == expected_ids
+        assert get_ids(snapshot.get(range(7), **options).to_arrow()) == [3, 4, 5, 6]

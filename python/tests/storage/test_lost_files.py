@@ -225,3 +225,14 @@ def test_no_row_is_discarded_while_a_replaced_worker_may_have_it(tmp_path):
         wait_until(lambda: client.get_status()["storage"]["is_replicated"])
         assert table.list_lost_rows() == []
         assert read_rows(client.open_table("photos"))["image"] == ROWS["image"]
+
+
+def test_lost_segment_refuses_only_the_ids_in_its_range(cluster):
+    table = create_photos(cluster)
+    cluster.destroy_worker(2)
+    cluster.restart_search_node()
+    cluster.list_lost_rows(2)
+    assert get_ids(table.get([5, 6, 5000]).to_arrow()) == [5, 6]
+    assert table.take_down([5, 5000]).row_count == 1
+    with pytest.raises(pinrank.DataCorruptedError):
+        table.take_down([6, 1500])
