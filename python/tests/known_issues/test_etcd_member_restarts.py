@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import pause_processes, wait_until
 from support.host_cluster import HostCluster
 from support.promises import BrokenPromiseError, check_promise, poll_condition
 
@@ -35,3 +35,17 @@ def test_lost_host_is_recovered_from_while_another_rejoins(tmp_path):
             lambda: intact_host.is_voter() or "a quorum needs the vote" in intact_host.read_log()
         )
         check_promise(poll_condition(intact_host.is_voter, 5), intact_host.read_log())
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="only one host has the ticket")
+def test_clean_stop_outlasts_its_witness(tmp_path):
+    with HostCluster(tmp_path, ["etcd"] * 3) as cluster:
+        stopped_host, witness, other_host = cluster.hosts
+        # Only the supervisor issues tickets, so this member runs throughout.
+        with pause_processes([other_host.process.pid]):
+            stopped_host.terminate_process()
+        assert (stopped_host.directory / "etcd/clean-stop.v1.json").exists()
+        witness.kill_processes()
+        stopped_host.start_process()
+        wait_until(lambda: "a recovery needs the log" in stopped_host.read_log())
+        check_promise(poll_condition(stopped_host.is_voter, 5), stopped_host.read_log())
