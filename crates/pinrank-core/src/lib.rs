@@ -37,7 +37,7 @@ pub use json::{
 pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
     KeyPredicate, MAX_PREDICATE_BYTES, Postings, PostingsBuilder, Predicate, SortOrder, TermColumn,
-    WordFolding, count_values, find_term_function,
+    WordFolding, count_values, end_step, find_term_function,
 };
 pub use row_id::{
     IdType, MAX_ID_BYTES, MAX_ID_LIST_BYTES, RowId, RowIdRef, RowIds, RowIdsBuilder, positional_ids,

@@ -11,6 +11,7 @@ use pinrank_rpc::policy::HedgeBudget;
 
 /// A machine whose cores all scan delays its messages. See journal/search-scheduling.md.
 const MAX_RESERVED_CORE_COUNT: usize = 2;
+const PART_MEMORY_DIVISOR: usize = 16;
 
 /// The resource limits of a [`SearchNode`](super::SearchNode).
 #[derive(Clone, Debug)]
@@ -20,6 +21,9 @@ pub struct SearchConfig {
     pub thread_count: usize,
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
     pub memory_budget_bytes: usize,
+    /// The memory for running parts is this, plus a sixteenth of `memory_budget_bytes`. It is beside
+    /// that budget.
+    pub min_part_memory_bytes: usize,
     /// Where scan structures and the rows that exceed the memory budget are kept. A node sets it
     /// from its data directory. Without it, all rows must fit in memory.
     pub local_directory: Option<LocalDirectory>,
@@ -46,6 +50,7 @@ impl Default for SearchConfig {
         Self {
             thread_count: count_cores() - (count_cores() / 4).min(MAX_RESERVED_CORE_COUNT),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
+            min_part_memory_bytes: 48 << 20,
             local_directory: None,
             interactive_queue_budget: Duration::from_millis(100),
             batch_queue_budget: Duration::from_secs(30),
@@ -80,6 +85,11 @@ impl SearchConfig {
             Priority::Interactive => self.interactive_queue_budget * 12,
             Priority::Batch => self.batch_queue_budget,
         }
+    }
+
+    /// Returns the capacity of the pool from which parts reserve memory.
+    pub(crate) fn get_part_memory_bytes(&self) -> usize {
+        self.min_part_memory_bytes + self.memory_budget_bytes / PART_MEMORY_DIVISOR
     }
 
     /// Returns how many large segments are loaded at the same time.

@@ -17,6 +17,8 @@ pinrank_core::define_metrics! {
         "Moves of a shard's replica that this node has started as the controller";
     SEGMENT_BYTES: IntGauge = "pinrank_search_segment_bytes",
         "Memory of segments and their indexes";
+    PART_BYTES: IntGauge = "pinrank_search_part_bytes",
+        "Memory that running requests have reserved, without reservations of up to 1 MiB";
     UNCACHED_READS: IntCounter = "pinrank_search_uncached_reads_total",
         "Reads of local files that missed the page cache; each covers rows of one segment";
     FILTER_EVALUATIONS: IntCounter = "pinrank_search_filter_evaluations_total",

@@ -206,7 +206,7 @@ fn is_empty(rows: &BooleanBuffer) -> bool {
 }
 
 /// Returns control to the caller of `poll` once.
-async fn end_step() {
+pub async fn end_step() {
     let mut has_yielded = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_yielded, true) {

@@ -35,6 +35,7 @@ use foldhash::quality::FixedState;
 
 pub use self::cache::EvaluationCache;
 use self::evaluator::Evaluator;
+pub use self::evaluator::end_step;
 use self::expression::Conjunct;
 pub use self::key_column::{ColumnKeys, KeyColumn};
 pub use self::key_condition::{KeyCondition, KeyPage, KeyPredicate};

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use crate::SegmentIndex;
 use crate::memory::LINE_BYTES;
+use crate::{ScanQuery, SegmentIndex};
 
 /// Selecting and rescoring one hit takes about as long as scanning this many rows.
 const ROWS_PER_HIT: usize = 750;
@@ -24,6 +24,16 @@ pub fn estimate_timeout(cost: u64) -> Duration {
 /// Returns what one more query adds to a scan of `index`.
 pub fn estimate_segment_cost(index: &SegmentIndex) -> u64 {
     compute_cost(index.row_count() + ROWS_PER_SEGMENT, index.dimension)
+}
+
+impl ScanQuery {
+    /// Returns about what the query adds to [`Scanner::get_backlog`](super::Scanner::get_backlog).
+    pub fn estimate_cost(&self) -> u64 {
+        let indexes = self.targets.iter().map(|target| &*target.index);
+        let hit_count = self.k.min(indexes.clone().map(SegmentIndex::row_count).sum());
+        indexes.map(estimate_segment_cost).sum::<u64>()
+            + estimate_hits_cost(hit_count, self.vector.len())
+    }
 }
 
 /// Returns the cost of one scan of `index` for `query_count` queries.

@@ -84,6 +84,11 @@ impl Router {
         router
     }
 
+    /// Returns the methods that have handlers.
+    pub fn list_methods(&self) -> Vec<&'static str> {
+        self.methods.keys().copied().collect()
+    }
+
     /// Makes pings report the error of `check_health`, which should be ready at once. Callers then
     /// prefer other nodes.
     pub fn set_health_check<F: Future<Output = Result<()>> + Send + 'static>(

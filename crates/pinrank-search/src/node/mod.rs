@@ -1,5 +1,6 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
+pub(crate) mod admission;
 mod files;
 mod filter;
 pub(crate) mod ids;
@@ -20,6 +21,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::admission::PartAdmission;
 use self::filter::live_masks::LiveMaskCache;
 use self::filter::masks::FilterMaskCache;
 use self::scheduler::Scheduler;
@@ -97,7 +99,7 @@ impl SearchNode {
             ),
             filter_parser: Default::default(),
             encoding_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
-            aggregation_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
+            admission: PartAdmission::new(&config),
             depth_ratios: Default::default(),
             scheduler,
             config,
@@ -147,6 +149,11 @@ impl SearchNode {
     /// Returns what the node holds in memory.
     pub fn get_status(&self) -> SearchStatus {
         self.service.segments.get_status()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_admission(&self) -> &Arc<PartAdmission> {
+        &self.service.admission
     }
 
     #[cfg(test)]

@@ -35,6 +35,8 @@ use self::row_gather::{gather_rows, parse_header};
 
 /// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
 const MAX_SERIALIZED_BYTES: usize = 64 << 10;
+/// A ranking of more rows has batch priority.
+pub(crate) const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
 
 /// How a search node schedules a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,6 +177,10 @@ pub struct RankQuery {
 impl RankQuery {
     pub fn new(vector: &[f32], min_score: Option<f64>) -> Self {
         Self { vector: vector.iter().flat_map(|value| value.to_le_bytes()).collect(), min_score }
+    }
+
+    pub fn count_vector_bytes(&self) -> usize {
+        self.vector.len()
     }
 
     pub fn decode_vector(&self) -> Vec<f32> {

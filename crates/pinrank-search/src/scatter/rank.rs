@@ -21,12 +21,13 @@ use super::spread::{SpreadRecord, hash_filter_shape};
 use super::traffic_class::TrafficClass;
 use super::{SearchCluster, metrics};
 use crate::placement::{Shard, ShardMap};
-use crate::protocol::{EncodedRows, RankOutput, RankQuery, RankRows, SegmentSelection};
+use crate::protocol::{
+    EncodedRows, MAX_INTERACTIVE_HIT_COUNT, RankOutput, RankQuery, RankRows, SegmentSelection,
+};
 use crate::{Grouping, Priority};
 
 /// Larger requests have batch priority, whatever they ask for.
 const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
-const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
 /// The replies of a larger request would delay the others of a shared message.
 const MAX_SHARED_HIT_COUNT: usize = 2048;
 /// The columns of a result up to this size return with its hits, which usually saves a round of

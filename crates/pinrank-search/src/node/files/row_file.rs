@@ -63,6 +63,7 @@ pub(crate) struct RowFile {
     ids: RowIds,
     column_sizes: Vec<usize>,
     record_offsets: Vec<u32>,
+    max_record_bytes: usize,
 }
 
 impl RowFile {
@@ -164,7 +165,10 @@ impl RowFile {
             let records = Arc::new(RecordReader::new(file, files.clone(), Some(FileKind::Rows)));
             let (vector_columns, record_start) =
                 VectorRecords::open_all(&records, vector_layouts, ids.len());
+            let record_sizes =
+                record_offsets.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
             Ok(Self {
+                max_record_bytes: record_sizes.max().unwrap_or(0) as usize,
                 records,
                 id_column: schema.id_column(),
                 vector_columns,
@@ -209,6 +213,12 @@ impl RowFile {
     /// Returns the size in memory of each of the segment's columns.
     pub fn column_sizes(&self) -> &[usize] {
         &self.column_sizes
+    }
+
+    /// Returns the size of the largest record together with one row's vectors of `columns`.
+    pub fn bound_row_bytes(&self, columns: &[usize]) -> usize {
+        let vectors = self.vector_columns.iter().filter(|item| columns.contains(&item.column));
+        self.max_record_bytes + vectors.map(|item| item.dimension * size_of::<f32>()).sum::<usize>()
     }
 
     /// Returns the size of the record at `position`, which has all columns but the vectors.

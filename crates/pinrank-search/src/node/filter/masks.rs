@@ -2,11 +2,9 @@
 //! select rows without ranking them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::quality::RandomState;
-use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use moka::sync::Cache;
 use pinrank_core::{Predicate, Result, TableSchema};
 use pinrank_index::RowMask;
@@ -17,15 +15,20 @@ use super::parser::{MAX_INLINE_TEXT_BYTES, ParsedFilter, hash_schema};
 use super::queue::{CostClass, FilterQueue};
 use super::slots::{FilterSlot, FilterSlotCache};
 use crate::metrics;
+use crate::node::admission::PartPermit;
 use crate::node::segments::cache::SEGMENT_IDLE_TIMEOUT;
 use crate::node::segments::loaded_segment::LoadedSegment;
 use crate::node::segments::part_segments::PartSegments;
-use crate::node::segments::rows::{SegmentRows, gather_rows};
+use crate::node::segments::rows::{SegmentRows, evaluate_chunk, gather_rows};
 
 /// An evaluation of at most this many rows starts without a thread switch.
 const MAX_INLINE_ROW_COUNT: u64 = 4096;
 /// The `Predicate::estimate_cost` of 16 `ILIKE`s. Above it, an evaluation has low priority at once.
-const MAX_NORMAL_COST: u64 = 8192;
+pub(crate) const MAX_NORMAL_COST: u64 = 8192;
+/// A mask, its copy in the order of a scan, and the bitmaps of an evaluation between two slices.
+const ROWS_PER_MASK_BYTE: usize = 2;
+/// What an evaluation above [`MAX_NORMAL_COST`] also holds between two slices: a chunk of a row file.
+const SLOW_EVALUATION_BYTES: usize = 2 << 20;
 /// Patched rows are read and evaluated in chunks of this many.
 const PATCHED_CHUNK_ROW_COUNT: usize = 8192;
 /// The bound on the filters that are evaluated on a segment before queries reach it.
@@ -35,7 +38,8 @@ pub(crate) struct FilterMaskCache {
     pub slots: FilterSlotCache,
     /// Each predicate with a filter that it is part of. The cache admits by frequency of use.
     frequent_filters: Cache<Predicate, Arc<ParsedFilter>, RandomState>,
-    queue: FilterQueue,
+    pub queue: FilterQueue,
+    thread_count: usize,
 }
 
 /// One request's use of a predicate.
@@ -46,9 +50,8 @@ pub(crate) struct MaskRequest<'a> {
     pub is_cached: bool,
     /// Whether a scan will read the masks, in its own row order.
     pub is_scanned: bool,
-    /// The request fails with `OVERLOADED` if a mask is not cached and earlier evaluations would
-    /// delay it by more than this.
-    pub max_backlog: Duration,
+    /// It gets the memory of the masks that are not cached.
+    pub permit: &'a PartPermit,
 }
 
 impl FilterMaskCache {
@@ -58,7 +61,7 @@ impl FilterMaskCache {
             .time_to_idle(SEGMENT_IDLE_TIMEOUT)
             .build_with_hasher(RandomState::default());
         let (slots, queue) = (FilterSlotCache::new(capacity_bytes), FilterQueue::new(thread_count));
-        Self { slots, frequent_filters, queue }
+        Self { slots, frequent_filters, queue, thread_count }
     }
 
     /// Returns the rows that satisfy the predicate under their patches, for the segments of `loaded`
@@ -82,6 +85,7 @@ impl FilterMaskCache {
             false => segments.map(|_| Arc::default()).collect(),
         };
         let (mut masks, mut evaluations) = (Vec::with_capacity(slots.len()), Vec::new());
+        let mut evaluated_row_count = 0;
         for (slot, &offset) in slots.iter().zip(offsets) {
             let (segment, patches) = (&loaded.segments[offset], &loaded.patch_lists[offset]);
             let guard = slot.mask.try_lock().ok();
@@ -90,9 +94,23 @@ impl FilterMaskCache {
             if last.is_none() {
                 let schema = &loaded.snapshot.schema;
                 evaluations.push(self.get_mask(&request, schema, slot, segment, patches));
+                evaluated_row_count += segment.row_count();
             }
         }
-        let mut evaluated = try_join_all(evaluations).await?.into_iter();
+        if evaluations.is_empty() {
+            return Ok(masks.into_iter().flatten().collect());
+        }
+        let (mut byte_count, mut concurrency) =
+            (evaluated_row_count / ROWS_PER_MASK_BYTE, evaluations.len());
+        if predicate.estimate_cost() > MAX_NORMAL_COST {
+            concurrency = concurrency.min(self.thread_count);
+            byte_count += concurrency * SLOW_EVALUATION_BYTES;
+        }
+        // No evaluation has locked its slot yet.
+        request.permit.reserve_bytes(byte_count).await;
+        let evaluated: Vec<_> =
+            stream::iter(evaluations).buffered(concurrency).try_collect().await?;
+        let mut evaluated = evaluated.into_iter();
         Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
     }
 
@@ -100,21 +118,26 @@ impl FilterMaskCache {
     pub async fn evaluate_once(
         &self,
         loaded: &PartSegments,
+        permit: &PartPermit,
         offsets: &[usize],
         predicate: Predicate,
-        max_backlog: Duration,
     ) -> Result<Vec<Arc<RowMask>>> {
         let filter =
             &Arc::new(ParsedFilter::new(predicate, 0, hash_schema(&loaded.snapshot.schema)));
         let predicate = &filter.predicate;
         let request =
-            MaskRequest { filter, predicate, is_cached: false, is_scanned: false, max_backlog };
+            MaskRequest { filter, predicate, is_cached: false, is_scanned: false, permit };
         self.get_masks(loaded, offsets, request).await
     }
 
     /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
     /// the evaluations of queries do not queue behind it.
-    pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
+    pub async fn precompute_masks(
+        &self,
+        segment: &Arc<LoadedSegment>,
+        schema: &Arc<TableSchema>,
+        permit: &PartPermit,
+    ) {
         if segment.row_count() as u64 <= MAX_INLINE_ROW_COUNT {
             return;
         }
@@ -126,17 +149,11 @@ impl FilterMaskCache {
                 .slots
                 .get_slots(predicate, filter.estimate_memory_bytes(), [segment])
                 .remove(0);
-            let max_backlog = Duration::MAX;
             let request =
-                MaskRequest { filter, predicate, is_cached: true, is_scanned: true, max_backlog };
+                MaskRequest { filter, predicate, is_cached: true, is_scanned: true, permit };
             // A query that uses the filter reports its error.
             let _ = self.get_mask(&request, schema, &slot, segment, &PatchList::default()).await;
         }
-    }
-
-    /// Estimates how long the evaluation of an uncached filter would wait.
-    pub fn estimate_backlog(&self) -> Duration {
-        self.queue.estimate_backlog()
     }
 
     async fn get_mask(
@@ -185,7 +202,7 @@ impl FilterMaskCache {
                 false => RowMask::from_selection(&matches),
             }))
         };
-        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.permit).await
     }
 
     /// Returns `mask` with `positions` evaluated again under `patches`, so a takedown costs a filter
@@ -207,9 +224,9 @@ impl FilterMaskCache {
             let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
             for rows in rows.chunks(PATCHED_CHUNK_ROW_COUNT) {
                 let batch =
-                    gather_rows(&segments, &patch_lists, &schema, rows, predicate.columns())?;
-                let batch = predicate.expand_projection(&batch)?;
-                let matches = predicate.evaluate_in_steps(&batch, None).await?;
+                    gather_rows(&segments, &patch_lists, &schema, rows, predicate.columns())
+                        .and_then(|batch| predicate.expand_projection(&batch))?;
+                let matches = evaluate_chunk(&predicate, batch).await?;
                 let assigned = rows.iter().map(|&(_, position)| position as u32).zip(&matches);
                 bits.extend(
                     assigned.filter(|&(position, is_match)| mask.contains(position) != is_match),
@@ -217,7 +234,7 @@ impl FilterMaskCache {
             }
             Ok(if bits.is_empty() { mask } else { Arc::new(mask.assign_positions(bits)) })
         };
-        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.permit).await
     }
 }
 

@@ -11,12 +11,15 @@ use pinrank_core::{KeyPredicate, Predicate, Result, TableSchema};
 
 use super::slots::compute_weight;
 use super::use_counts::UseCounts;
+use crate::node::admission::PartPermit;
 use crate::node::segments::cache::SEGMENT_IDLE_TIMEOUT;
 
 /// A longer text is parsed on a blocking thread.
 pub(crate) const MAX_INLINE_TEXT_BYTES: usize = 8192;
 /// A parsed predicate takes up to about this many times the size of its text.
-const PREDICATE_BYTES_PER_TEXT_BYTE: usize = 16;
+pub(crate) const PREDICATE_BYTES_PER_TEXT_BYTE: usize = 16;
+/// The tokens and the syntax tree of a list of one-digit numbers take this many times its size.
+const PARSE_BYTES_PER_TEXT_BYTE: usize = 130;
 const CACHE_BYTES: u64 = 24 << 20;
 
 /// A filter, and its division between the scan and the general evaluator.
@@ -65,6 +68,7 @@ impl FilterParser {
         &self,
         text: &Arc<str>,
         schema: &Arc<TableSchema>,
+        permit: &PartPermit,
     ) -> Result<Arc<ParsedFilter>> {
         let schema_hash = hash_schema(schema);
         let key = (text.clone(), schema_hash);
@@ -72,7 +76,16 @@ impl FilterParser {
             return Ok(filter);
         }
         let (text, schema, text_bytes) = (text.clone(), schema.clone(), text.len());
+        let parse_permit = (text_bytes > MAX_INLINE_TEXT_BYTES).then(|| permit.create_child());
+        if let Some(parse_permit) = &parse_permit {
+            parse_permit.reserve_bytes(text_bytes * PARSE_BYTES_PER_TEXT_BYTE).await;
+            // Another part may have parsed the text meanwhile.
+            if let Some(filter) = self.filters.get(&key) {
+                return Ok(filter);
+            }
+        }
         let parse = move || {
+            let _permit = parse_permit;
             let predicate = Predicate::parse(&text, &schema)?;
             Ok(Arc::new(ParsedFilter::new(predicate, text_bytes, schema_hash)))
         };

@@ -1,7 +1,7 @@
-//! Runs filter evaluations in time slices, so that a slow one delays no quick one and ends with its
-//! request. See journal/filter-evaluation.md.
+//! Runs the evaluations of filters and aggregations in time slices, so that a slow one delays no quick
+//! one, no flow delays another, and each ends with its request. See journal/filter-evaluation.md.
 
-use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use tokio::sync::oneshot;
 
+use super::fair_queue::FairQueue;
+use crate::Priority;
+use crate::node::admission::{Flow, PartPermit, Stage};
 use crate::node::segments::loader::create_background_pool;
 
 /// How long an evaluation on few rows runs without a thread switch.
@@ -28,14 +31,14 @@ pub(crate) type Evaluation<T> = BoxFuture<'static, Result<T>>;
 pub(crate) enum CostClass {
     /// On the calling task.
     Trivial,
-    /// On a thread of normal priority, in the order of arrival.
+    /// On a thread of normal priority, in the order of arrival within its flow.
     Normal,
     /// On a thread of low priority, like every evaluation that has used up its first slice.
     Slow,
 }
 
-/// Slices by the time that their evaluation has run, and then by arrival.
-type WaitingSlices = BTreeMap<(Duration, Instant, usize), Box<dyn FnOnce() + Send>>;
+/// Runs a slice and returns its duration, unless its evaluation has been cancelled.
+type Slice = Box<dyn FnOnce() -> Option<Duration> + Send>;
 
 pub(crate) struct FilterQueue {
     first_slices: TrafficClass,
@@ -49,8 +52,7 @@ struct TrafficClass {
     niceness: i32,
     /// It starts with the first slice.
     pool: OnceLock<Result<rayon::ThreadPool>>,
-    slices: Arc<Mutex<WaitingSlices>>,
-    mean_duration: Arc<Mutex<Duration>>,
+    slices: Arc<Mutex<FairQueue<Slice>>>,
 }
 
 impl FilterQueue {
@@ -62,12 +64,12 @@ impl FilterQueue {
     }
 
     /// Runs `evaluation` until it ends, or until one slice after this future is dropped. Fails with
-    /// `OVERLOADED` if earlier evaluations would delay its start by more than `max_backlog`.
+    /// `OVERLOADED` if it is the first of its part, and those of its flow exceed their queue budget.
     pub async fn run_evaluation<T: Send + 'static>(
         &self,
         mut evaluation: Evaluation<T>,
         cost_class: CostClass,
-        max_backlog: Duration,
+        permit: &PartPermit,
     ) -> Result<T> {
         if cost_class == CostClass::Trivial
             && let Poll::Ready(result) = run_slice(&mut evaluation, INLINE_SLICE)
@@ -76,14 +78,18 @@ impl FilterQueue {
         }
         // A slow evaluation counts as one that has used up a slice of each queue.
         let mut slice_count = if cost_class == CostClass::Slow { 2 } else { 0 };
-        if slice_count == 0 && self.estimate_backlog() > max_backlog {
+        if slice_count == 0
+            && let Some(max_backlog) = permit.enter_stage(Stage::Evaluation)
+            && self.first_slices.estimate_backlog(|flow| flow == permit.flow) > max_backlog
+        {
             return Err(Error::overloaded(format!(
-                "the uncached filters of a search node exceed its queue budget of {max_backlog:?}"
+                "the uncached filters of this token exceed a search node's queue budget of \
+                 {max_backlog:?}"
             )));
         }
         loop {
             let queue = if slice_count == 0 { &self.first_slices } else { &self.later_slices };
-            match queue.run_slice(evaluation, TIME_SLICE * slice_count).await? {
+            match queue.run_slice(evaluation, permit.flow, TIME_SLICE * slice_count).await? {
                 (Poll::Ready(result), _) => return result,
                 (Poll::Pending, suspended) => evaluation = suspended,
             }
@@ -91,49 +97,46 @@ impl FilterQueue {
         }
     }
 
-    /// Estimates how long a new evaluation would wait for its first slice.
+    /// Estimates the time that the first slices of all interactive flows need.
     pub fn estimate_backlog(&self) -> Duration {
-        let TrafficClass { slices, mean_duration, thread_count, .. } = &self.first_slices;
-        let slice_count = slices.lock().len() as u32;
-        *mean_duration.lock() * slice_count / *thread_count as u32
+        self.first_slices.estimate_backlog(|flow| flow.priority == Priority::Interactive)
     }
 }
 
 impl TrafficClass {
     fn new(thread_count: usize, niceness: i32) -> Self {
-        let (slices, mean_duration) = Default::default();
-        Self { thread_count, niceness, pool: OnceLock::new(), slices, mean_duration }
+        Self { thread_count, niceness, pool: OnceLock::new(), slices: Arc::default() }
     }
 
-    /// The evaluation with the least `run_time` goes first, so a short one overtakes any number of
-    /// long ones.
+    fn estimate_backlog(&self, is_counted: impl Fn(Flow) -> bool) -> Duration {
+        self.slices.lock().estimate_waiting_time(is_counted) / self.thread_count as u32
+    }
+
+    /// In `flow`, the evaluation with the least `run_time` goes first, so a short one overtakes any
+    /// number of long ones.
     async fn run_slice<T: Send + 'static>(
         &self,
         mut evaluation: Evaluation<T>,
+        flow: Flow,
         run_time: Duration,
     ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
         let niceness = self.niceness;
         let create_pool = || create_background_pool("filter", self.thread_count, move |_| niceness);
         let pool = self.pool.get_or_init(create_pool).as_ref().map_err(Error::clone)?;
-        let ((sender, receiver), mean_duration) = (oneshot::channel(), self.mean_duration.clone());
-        // The address tells apart evaluations that arrive at the same time.
-        let key = (run_time, Instant::now(), std::ptr::from_ref(&*evaluation).addr());
+        let (sender, receiver) = oneshot::channel();
         let slice = move || {
-            if sender.is_closed() {
-                return;
-            }
-            let start_time = Instant::now();
+            let start_time = (!sender.is_closed()).then(Instant::now)?;
             let _ = sender.send((run_slice(&mut evaluation, TIME_SLICE), evaluation));
-            let mut mean_duration = mean_duration.lock();
-            *mean_duration = (*mean_duration * 63 + start_time.elapsed()) / 64;
+            Some(start_time.elapsed())
         };
-        self.slices.lock().insert(key, Box::new(slice));
+        self.slices.lock().push_slice(flow, run_time, Box::new(slice));
         let slices = self.slices.clone();
         pool.spawn(move || {
-            let first = slices.lock().pop_first();
-            first.into_iter().for_each(|(_, slice)| slice());
+            let Some((flow, slice)) = slices.lock().pop_slice() else { return };
+            let duration = catch_unwind(AssertUnwindSafe(slice)).unwrap_or_default();
+            slices.lock().complete_slice(flow, duration);
         });
-        receiver.await.map_err(|_| Error::internal("a filter evaluation panicked"))
+        receiver.await.map_err(|_| Error::internal("an evaluation on a search node panicked"))
     }
 }
 
@@ -154,6 +157,7 @@ mod tests {
     use pinrank_core::ErrorCode;
 
     use super::*;
+    use crate::node::admission::tests::create_test_permit;
 
     /// Returns an evaluation whose steps each fill a slice. It keeps `guard` until it is dropped.
     fn create_evaluation(mut step_count: u64, guard: impl Send + 'static) -> Evaluation<()> {
@@ -168,15 +172,14 @@ mod tests {
 
     #[tokio::test]
     async fn endless_evaluations_block_no_other_and_end_with_their_requests() {
-        let queue = FilterQueue::new(1);
+        let (queue, permit) = (FilterQueue::new(1), create_test_permit(1, Priority::Batch, None));
         let (guard, mut guard_receiver) = tokio::sync::mpsc::channel::<()>(1);
         let classes = [CostClass::Trivial, CostClass::Normal, CostClass::Slow];
         let endless = join_all(classes.repeat(3).into_iter().map(|class| {
-            queue.run_evaluation(create_evaluation(u64::MAX, guard.clone()), class, Duration::MAX)
+            queue.run_evaluation(create_evaluation(u64::MAX, guard.clone()), class, &permit)
         }));
         let finite = join_all(
-            classes
-                .map(|class| queue.run_evaluation(create_evaluation(4, ()), class, Duration::MAX)),
+            classes.map(|class| queue.run_evaluation(create_evaluation(4, ()), class, &permit)),
         );
         drop(guard);
         tokio::select! {
@@ -188,23 +191,32 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn backlog_counts_waiting_first_slices_and_cancelled_ones_never_run() {
+    async fn backlog_counts_the_first_slices_of_a_flow_and_cancelled_ones_never_run() {
         let (queue, gate) = (FilterQueue::new(1), Arc::new(tokio::sync::Mutex::new(0)));
-        *queue.first_slices.mean_duration.lock() = Duration::from_secs(1);
+        queue.first_slices.slices.lock().set_mean_duration(Duration::from_secs(1));
         let closed_gate = gate.lock().await;
-        let run_evaluation = |max_backlog| {
+        let run_evaluation = |permit| {
             let gate = gate.clone();
             let evaluation = async move { *gate.blocking_lock() += 1 }.map(Ok).boxed();
-            queue.run_evaluation(evaluation, CostClass::Normal, max_backlog)
+            queue.run_evaluation(evaluation, CostClass::Normal, permit)
         };
-        let mut evaluations = join_all((0..10).map(|_| run_evaluation(Duration::MAX)));
+        let create_permit = |token_index, priority| {
+            create_test_permit(token_index, priority, Some(Duration::from_secs(8)))
+        };
+        let [first, second, other_token] =
+            [1, 1, 2].map(|token_index| create_permit(token_index, Priority::Interactive));
+        let batch = create_permit(1, Priority::Batch);
+        // A part is not refused for its own evaluations.
+        let mut evaluations = join_all((0..20).map(|_| run_evaluation(&first)));
         assert!(poll!(&mut evaluations).is_pending());
         // The thread may have started the first one.
-        assert!((9..=10).contains(&queue.estimate_backlog().as_secs()));
-        let refusal = run_evaluation(Duration::from_secs(8)).await.unwrap_err();
-        assert_eq!(refusal.code, ErrorCode::Overloaded);
+        assert!((19..=20).contains(&queue.estimate_backlog().as_secs()));
+        assert_eq!(run_evaluation(&second).await.unwrap_err().code, ErrorCode::Overloaded);
+        let mut others = join_all([&other_token, &batch].map(run_evaluation));
+        assert!(poll!(&mut others).is_pending());
         drop((evaluations, closed_gate));
-        run_evaluation(Duration::MAX).await.unwrap();
-        assert!(*gate.lock().await <= 2);
+        assert!(others.await.iter().all(Result::is_ok));
+        run_evaluation(&first).await.unwrap();
+        assert!(*gate.lock().await <= 4);
     }
 }

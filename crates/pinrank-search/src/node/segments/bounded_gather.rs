@@ -8,13 +8,14 @@ use arrow::compute::concat_batches;
 use pinrank_client::{find_batch_end, measure_array, measure_rows};
 use pinrank_core::Result;
 
+use super::loaded_segment::LoadedSegment;
 use super::part_segments::PartSegments;
 use super::rows::SegmentRows;
 use crate::protocol::{Bounded, Oversized};
 
 /// The most that is read before the limit is checked again, unless one row is larger.
 const STEP_BYTES: usize = 2 << 20;
-const MAX_CHUNK_ROW_COUNT: usize = 4096;
+pub(crate) const MAX_CHUNK_ROW_COUNT: usize = 4096;
 /// If no row of a segment can exceed this, its rows are not measured one by one, which would miss the
 /// CPU's caches once for each value.
 const MAX_UNMEASURED_ROW_BYTES: usize = 16 << 10;
@@ -24,6 +25,29 @@ pub(crate) fn measure_largest_value(array: &ArrayRef) -> usize {
     let measure_values =
         || (0..array.len()).map(|row| measure_array(array, row..row + 1)).max().unwrap_or(0);
     array.data_type().primitive_width().unwrap_or_else(measure_values)
+}
+
+impl LoadedSegment {
+    /// Returns a bound on the memory that gathering `columns` of any row takes, if the segment has them.
+    pub fn bound_row_bytes(&self, columns: &[usize]) -> Option<usize> {
+        let rows = self.get_rows();
+        let stored_bytes = match &rows {
+            SegmentRows::Memory(_) => {
+                let sizes = self.max_value_sizes.get()?;
+                columns.iter().map(|&column| sizes.get(column)).sum::<Option<usize>>()?
+            }
+            SegmentRows::File(file_rows) => {
+                let id_bytes = self.max_id_bytes.unwrap_or(size_of::<i64>());
+                let has_columns = columns.iter().all(|&column| rows.has_column(column));
+                has_columns.then(|| file_rows.file.bound_row_bytes(columns) + id_bytes)?
+            }
+        };
+        Some(stored_bytes + self.patches.bound_row_bytes())
+    }
+
+    pub fn compute_mean_row_bytes(&self) -> usize {
+        (self.row_bytes + self.id_index.ids().count_bytes()).div_ceil(self.row_count().max(1))
+    }
 }
 
 impl PartSegments {
@@ -60,28 +84,22 @@ impl PartSegments {
         Ok(Ok(concat_batches(batches[0].schema_ref(), &batches)?))
     }
 
-    /// Calls `visit` with consecutive chunks of `rows` and their `columns`, each of a bounded size.
-    pub fn visit_chunks(
+    /// Returns `columns` of the first of `rows`: at least one, at most `length`, and of a bounded size.
+    /// It adapts `length` for the next call.
+    pub fn gather_chunk(
         &self,
-        mut rows: impl Iterator<Item = (usize, usize)>,
+        rows: &[(usize, usize)],
         columns: &[usize],
-        mut visit: impl FnMut(&[(usize, usize)], &RecordBatch) -> Result<()>,
-    ) -> Result<()> {
-        let (mut pending, mut length) = (Vec::new(), MAX_CHUNK_ROW_COUNT);
+        length: &mut usize,
+    ) -> Result<RecordBatch> {
         loop {
-            pending.extend(rows.by_ref().take(length.saturating_sub(pending.len())));
-            let chunk = &pending[..length.min(pending.len())];
-            if chunk.is_empty() {
-                return Ok(());
-            }
+            let chunk = &rows[..rows.len().min(*length)];
             let max_row_bytes = (chunk.len() > 1).then(|| STEP_BYTES / chunk.len());
-            let Ok(values) = self.gather_bounded_rows(chunk, columns, max_row_bytes)? else {
-                length = chunk.len() / 2;
-                continue;
-            };
-            visit(chunk, &values)?;
-            pending.drain(..values.num_rows());
-            length = MAX_CHUNK_ROW_COUNT.min(length + length.div_ceil(8));
+            if let Ok(values) = self.gather_bounded_rows(chunk, columns, max_row_bytes)? {
+                *length = MAX_CHUNK_ROW_COUNT.min(*length + length.div_ceil(8));
+                return Ok(values);
+            }
+            *length = chunk.len() / 2;
         }
     }
 
@@ -91,10 +109,8 @@ impl PartSegments {
         let mut is_visited = vec![false; self.segments.len()];
         let mut indexes = rows.iter().filter(|row| !replace(&mut is_visited[row.0], true));
         indexes.try_fold(0, |max_bytes: usize, &(index, _)| {
-            let segment = &self.segments[index];
-            let sizes = segment.max_value_sizes.get().filter(|_| !segment.reads_files())?;
-            let stored_bytes: Option<usize> = columns.iter().map(|&column| sizes.get(column)).sum();
-            Some(max_bytes.max(stored_bytes? + segment.patches.bound_row_bytes()))
+            let segment = Some(&self.segments[index]).filter(|segment| !segment.reads_files())?;
+            Some(max_bytes.max(segment.bound_row_bytes(columns)?))
         })
     }
 

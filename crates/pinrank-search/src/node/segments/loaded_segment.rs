@@ -60,6 +60,8 @@ pub(crate) struct LoadedSegment {
     pub row_bytes: usize,
     /// The size of each column's largest value. It is set once the rows have been in memory.
     pub max_value_sizes: OnceLock<Vec<usize>>,
+    /// The size of the longest ID, unless the IDs are integers.
+    pub max_id_bytes: Option<usize>,
     /// That of any version with the segment. Only the ID column and the vector columns apply to the rows.
     schema: Arc<TableSchema>,
     files: Option<Arc<SegmentFiles>>,
@@ -113,8 +115,11 @@ impl LoadedSegment {
             }
             SegmentRows::File(_) => OnceLock::new(),
         };
+        let has_integer_ids = ids.as_integers().is_some();
+        let id_sizes = ids.iter().take_while(|_| !has_integer_ids).map(|id| id.count_bytes());
         Ok(Self {
             id,
+            max_id_bytes: id_sizes.max(),
             max_value_sizes,
             row_bytes: column_bytes.saturating_sub(ids.count_bytes()),
             id_index,

@@ -24,6 +24,10 @@ pub(crate) struct PartSegments {
     /// The index of each segment in the snapshot.
     pub indexes: Vec<u32>,
     pub segments: Vec<Arc<LoadedSegment>>,
+    /// The stored rows of all `segments`.
+    pub row_count: usize,
+    /// The size of their longest ID, unless the IDs are integers.
+    pub max_id_bytes: Option<usize>,
     /// The loaded patches of each segment. It is empty under [`Access::Ids`].
     pub patch_lists: Vec<PatchList>,
     /// Keeps the values of `patch_lists` loaded.
@@ -42,6 +46,8 @@ impl PartSegments {
     ) -> Self {
         let (is_complete, patch_lists, patch_pins, shared_targets) = Default::default();
         Self {
+            row_count: segments.iter().map(|segment| segment.row_count()).sum(),
+            max_id_bytes: segments.iter().filter_map(|segment| segment.max_id_bytes).max(),
             snapshot,
             offset,
             is_complete,

@@ -6,18 +6,21 @@ use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, NullArray, Reco
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::{Predicate, Result, TableSchema};
+use pinrank_core::{Predicate, Result, TableSchema, end_step};
 use pinrank_table::{PatchList, apply_patches, gather_columns};
 use tokio::sync::Semaphore;
 
 use super::filter_codes::MIN_SPECULATIVE_ROW_COUNT;
 use super::loaded_segment::LoadedSegment;
 use crate::node::files::row_file::RowFile;
+use crate::node::filter::masks::MAX_NORMAL_COST;
 use crate::node::scheduler::run_at_low_priority;
 
 /// A segment in a file keeps columns that filters read in memory up to this size. A larger column,
 /// such as a caption, is read only for the rows that the other conjuncts select.
 const MAX_FILTER_BYTES_PER_ROW: usize = 64;
+/// The candidates of this many rows of a file are listed at a time.
+const CANDIDATE_RANGE_LENGTH: usize = 16 << 10;
 
 /// A filter can need a column of every row file at once. Those reads get a quarter of the cores, so
 /// that they delay only the requests that wait for them.
@@ -229,17 +232,35 @@ impl LoadedSegment {
         }
         let mut matches = BooleanBufferBuilder::new(row_count);
         matches.append_n(row_count, false);
-        let candidates = Vec::from_iter(candidates.set_indices_u32());
         let (stored, _) = split_columns(predicate);
-        for positions in rows.file.split_reads(&candidates, &stored) {
-            let values = rows.file.read_rows(positions, &stored)?;
-            let batch = predicate.create_batch(&values, positions.len())?;
-            for index in predicate.evaluate_in_steps(&batch, None).await?.set_indices() {
-                matches.set_bit(positions[index] as usize, true);
+        for start in (0..row_count).step_by(CANDIDATE_RANGE_LENGTH) {
+            let range = candidates.slice(start, CANDIDATE_RANGE_LENGTH.min(row_count - start));
+            let candidates = Vec::from_iter(range.set_indices().map(|row| (start + row) as u32));
+            for positions in rows.file.split_reads(&candidates, &stored) {
+                let batch = predicate
+                    .create_batch(&rows.file.read_rows(positions, &stored)?, positions.len())?;
+                for index in evaluate_chunk(predicate, batch).await?.set_indices() {
+                    matches.set_bit(positions[index] as usize, true);
+                }
             }
         }
         Ok(matches.finish())
     }
+}
+
+/// Evaluates rows that were read for this purpose. Any number of evaluations can be between two slices,
+/// so only a slow one, which has reserved the memory, yields while it holds `chunk`.
+pub(crate) async fn evaluate_chunk(
+    predicate: &Predicate,
+    chunk: RecordBatch,
+) -> Result<BooleanBuffer> {
+    if predicate.estimate_cost() > MAX_NORMAL_COST {
+        return predicate.evaluate_in_steps(&chunk, None).await;
+    }
+    let matches = predicate.evaluate(&chunk);
+    drop(chunk);
+    end_step().await;
+    matches
 }
 
 /// Returns `columns` of `rows` under the loaded `patch_lists`, in stored form and in the given

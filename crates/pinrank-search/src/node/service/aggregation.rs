@@ -1,74 +1,70 @@
 //! Sorts or counts the matching rows of a part. See journal/counts-and-order.md.
 
+use std::iter::from_fn;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
-use futures::TryStreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Result, SortOrder, count_values};
-use pinrank_table::{PatchList, RowCondition};
+use pinrank_client::{find_batch_end, measure_array};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Result, SortOrder, count_values};
+use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 
 use super::SearchService;
-use super::part::Access;
-use crate::Priority;
+use super::row_collector::{
+    Aggregator, MAX_BATCH_ROW_COUNT, RowBatches, RowCollector, Summary, WeightedRow,
+    estimate_summary_bytes,
+};
+use crate::node::admission::PartPermit;
+use crate::node::filter::queue::CostClass;
 use crate::node::segments::part_segments::PartSegments;
 use crate::node::segments::rows::SegmentRows;
-use crate::protocol::aggregation::{
-    Aggregate, AggregateRows, Aggregation, KeyedRow, MAX_KEY_BYTES,
-};
+use crate::protocol::aggregation::{Aggregate, AggregateRows, Aggregation};
 use crate::protocol::{Part, PartOutput, PartResult};
 
 /// A sample that has a larger share of the rows saves less than its bound costs.
 const MIN_ROWS_PER_SAMPLED_ROW: u64 = 4;
-/// The least number of rows that are collected between two reductions.
-const MIN_UNREDUCED_ROW_COUNT: usize = 256;
 /// Merging and encoding this many rows takes about 0.2 ms.
 const MAX_INLINE_ROW_COUNT: usize = 2048;
-
-/// A row as an offset into the part's segments and a position, and the number of rows that it stands for.
-type WeightedRow = ((usize, usize), u64);
-
-/// What the segments of one part share.
-struct Aggregator {
-    loaded: Arc<PartSegments>,
-    aggregation: Aggregation,
-    order: SortOrder,
-}
+/// A count in place copies at most this much of a column at a time, unless one value is larger.
+const MAX_COUNTED_BYTES: usize = 1 << 20;
 
 impl SearchService {
     pub async fn aggregate_rows(self: Arc<Self>, part: Part<AggregateRows>) -> PartResult<Bytes> {
-        let aggregate = |loaded| self.aggregate_segments(loaded, &part.operation);
-        let PartOutput { digest, output } = self.serve_part(&part, Access::Scan, aggregate).await?;
-        let is_expensive =
-            output.iter().map(|item| item.rows.len()).sum::<usize>() > MAX_INLINE_ROW_COUNT;
-        let encode = move || {
+        let aggregate = |loaded, permit| self.aggregate_segments(loaded, permit, &part.operation);
+        let PartOutput { digest, mut output } = self.serve_part(&part, aggregate).await?;
+        if output.len() == 1 {
+            return Ok(PartOutput { digest, output: output.remove(0) });
+        }
+        let merge = move || {
             let mut total = Aggregate::default();
-            output
-                .into_iter()
-                .try_for_each(|item| total.merge(item, &part.operation.aggregation))?;
+            for encoded in output {
+                total.merge(Aggregate::decode(&encoded)?, &part.operation.aggregation)?;
+            }
             total.encode(part.operation.max_reply_bytes)
         };
-        Ok(PartOutput { digest, output: run_computation(is_expensive, encode).await? })
+        Ok(PartOutput { digest, output: run_blocking(merge).await? })
     }
 
+    /// Returns an encoded [`Aggregate`].
     async fn aggregate_segments(
         &self,
         loaded: Arc<PartSegments>,
-        AggregateRows { filter, aggregation, .. }: &AggregateRows,
-    ) -> Result<Aggregate> {
-        let schema = &loaded.snapshot.schema;
+        permit: PartPermit,
+        operation: &AggregateRows,
+    ) -> Result<Bytes> {
+        let (schema, aggregation) = (&loaded.snapshot.schema, &operation.aggregation);
         let order = match aggregation {
             Aggregation::Sort { order_by, .. } => SortOrder::parse(order_by, schema)?,
             Aggregation::Count { column } => SortOrder::from_column(schema, *column)?,
         };
-        let matches = match filter {
+        let matches = match &operation.filter {
             None => loaded.list_entries().map(|entry| entry.list_live_positions()).collect_vec(),
             Some(filter) => {
-                let selector = RowCondition::Predicate(filter.to_string());
-                let matches = self.match_rows(loaded.clone(), &selector).await?.into_iter();
+                let matches = self.match_predicate(&loaded, &permit, filter).await?.into_iter();
                 matches
                     .zip(loaded.list_entries())
                     .map(|(rows, entry)| rows - &*entry.deleted)
@@ -77,183 +73,199 @@ impl SearchService {
         };
         let match_count = matches.iter().map(RoaringBitmap::len).sum();
         aggregation.check_match_count(match_count)?;
-        let aggregator = Arc::new(Aggregator { loaded, aggregation: aggregation.clone(), order });
-        let rows = match *aggregation {
-            Aggregation::Sort { limit: 0, .. } => Vec::new(),
+        let max_bytes = operation.max_reply_bytes.filter(|_| loaded.is_complete);
+        let aggregator = &Arc::new(Aggregator { loaded, aggregation: aggregation.clone(), order });
+        let summary = match *aggregation {
+            Aggregation::Sort { limit: 0, .. } => Summary::new(&permit),
             Aggregation::Sort { limit, .. } => {
-                self.sort_rows(aggregator, matches, match_count, limit).await?
+                self.sort_rows(aggregator, &permit, matches, match_count, limit).await?
             }
-            Aggregation::Count { column } => self.count_groups(aggregator, matches, column).await?,
+            Aggregation::Count { column } => {
+                self.count_groups(aggregator, &permit, matches, column).await?
+            }
         };
-        Ok(Aggregate { match_count, rows })
+        let encode = move |Summary { rows, permit: _permit, .. }| {
+            Aggregate { match_count, rows }.encode(max_bytes)
+        };
+        self.process_summary(&permit, summary, encode).await
     }
 
     /// The last of the first `limit` rows of a sample bounds the result. A filter then finds the rows
     /// up to it, which are about as many as the sample if that has `sqrt(match_count * limit)`.
     async fn sort_rows(
         &self,
-        aggregator: Arc<Aggregator>,
+        aggregator: &Arc<Aggregator>,
+        permit: &PartPermit,
         matches: Vec<RoaringBitmap>,
         match_count: u64,
         limit: u64,
-    ) -> Result<Vec<KeyedRow>> {
+    ) -> Result<Summary> {
         let (matches, stride) = (Arc::new(matches), (match_count / limit).isqrt());
         let offsets = matches.iter().positions(|positions| !positions.is_empty()).collect_vec();
         let mut masks = None;
         if stride >= MIN_ROWS_PER_SAMPLED_ROW {
             let (shared, matches) = (aggregator.clone(), matches.clone());
-            let find_bound = move || {
-                let sample = matches.iter().enumerate().flat_map(|(offset, positions)| {
-                    positions
-                        .iter()
-                        .step_by(stride as usize)
-                        .map(move |position| (offset, position as usize))
-                });
+            let sample = (0..matches.len()).flat_map(move |offset| {
+                list_rows(offset, matches[offset].clone().into_iter().step_by(stride as usize))
+            });
+            // A summary with fewer than `limit` rows is at the limit of bytes, which bounds it too.
+            let summary = self.collect_rows(aggregator, permit, batch_rows(sample)).await?;
+            let (index, position) = summary.rows.last().expect("the sample has rows").address;
+            drop(summary);
+            let create_bound = async move {
                 let Aggregator { loaded, order, .. } = &*shared;
-                // A summary with fewer than `limit` rows is at the limit of bytes, which bounds it too.
-                let rows = shared.collect_rows(sample.map(|row| (row, 1)))?;
-                let (index, position) = rows.last().expect("the sample has rows").address;
                 let offset = loaded.indexes.iter().position(|&other| other == index);
                 let row = (offset.expect("the row is from the part"), position as usize);
                 order.create_bound(&loaded.gather_rows(&[row], order.columns())?)
             };
-            let bound = self.run_aggregation_step(find_bound).await?;
-            let max_backlog = self.config.get_max_backlog(Priority::Batch);
+            let queue = &self.filter_masks.queue;
+            let bound =
+                queue.run_evaluation(create_bound.boxed(), CostClass::Normal, permit).await?;
             let evaluation =
-                self.filter_masks.evaluate_once(&aggregator.loaded, &offsets, bound, max_backlog);
+                self.filter_masks.evaluate_once(&aggregator.loaded, permit, &offsets, bound);
             masks = Some(evaluation.await?);
         }
-        self.run_aggregation_step(move || {
-            let list_rows = |(index, &offset): (usize, &usize)| {
-                let positions = match &masks {
-                    Some(masks) => {
-                        RoaringBitmap::from_iter(masks[index].iter_positions()) & &matches[offset]
-                    }
-                    None => matches[offset].clone(),
-                };
-                positions.into_iter().map(move |position| ((offset, position as usize), 1))
+        let rows = offsets.into_iter().enumerate().flat_map(move |(index, offset)| {
+            let positions = match &masks {
+                Some(masks) => {
+                    RoaringBitmap::from_iter(masks[index].iter_positions()) & &matches[offset]
+                }
+                None => matches[offset].clone(),
             };
-            aggregator.collect_rows(offsets.iter().enumerate().flat_map(list_rows))
-        })
-        .await
+            list_rows(offset, positions.into_iter())
+        });
+        self.collect_rows(aggregator, permit, batch_rows(rows)).await
     }
 
     async fn count_groups(
         &self,
-        aggregator: Arc<Aggregator>,
+        aggregator: &Arc<Aggregator>,
+        permit: &PartPermit,
         matches: Vec<RoaringBitmap>,
         column: usize,
-    ) -> Result<Vec<KeyedRow>> {
+    ) -> Result<Summary> {
+        let total = tokio::sync::Mutex::new(None);
+        // Each segment merges its own counts. A consumer that waited for memory would leave the other
+        // segments unpolled, and they may hold the lock of a column that another part needs.
         let count_segment = async |(offset, positions): (usize, RoaringBitmap)| {
             if let SegmentRows::File(rows) = aggregator.loaded.segments[offset].get_rows() {
                 rows.load_filter_columns(&[column]).await?;
             }
-            let aggregator = aggregator.clone();
-            self.run_aggregation_step(move || aggregator.count_segment(offset, positions, column))
-                .await
+            let batches = list_counted_rows(&aggregator.loaded, offset, positions, column);
+            let added = self.collect_rows(aggregator, permit, batches).await?;
+            let mut total = total.lock().await;
+            *total = Some(match total.take() {
+                Some(earlier) => self.merge_summaries(aggregator, permit, earlier, added).await?,
+                None => added,
+            });
+            Ok::<_, Error>(())
         };
         let matches =
             matches.into_iter().enumerate().filter(|(_, positions)| !positions.is_empty());
-        let mut counts = FuturesUnordered::from_iter(matches.map(count_segment));
-        let mut total = Vec::new();
-        while let Some(mut rows) = counts.try_next().await? {
-            let aggregator = aggregator.clone();
-            total.append(&mut rows);
-            total = run_computation(total.len() > MAX_INLINE_ROW_COUNT, move || {
-                aggregator.aggregation.reduce_rows(&mut total).map(|()| total)
-            })
-            .await?;
-        }
-        Ok(total)
+        let counts = matches.map(count_segment).collect_vec();
+        let concurrency = self.config.thread_count.div_ceil(2);
+        stream::iter(counts).buffer_unordered(concurrency).try_collect::<()>().await?;
+        Ok(total.into_inner().unwrap_or_else(|| Summary::new(permit)))
     }
 
-    /// Leaves half of the scan threads' cores to searches.
-    async fn run_aggregation_step<T: Send + 'static>(
+    async fn merge_summaries(
         &self,
-        step: impl FnOnce() -> Result<T> + Send + 'static,
+        aggregator: &Arc<Aggregator>,
+        permit: &PartPermit,
+        mut total: Summary,
+        added: Summary,
+    ) -> Result<Summary> {
+        let row_count = total.rows.len() + added.rows.len();
+        let key_bytes = total.key_bytes + added.key_bytes;
+        total.permit.grow_to(estimate_summary_bytes(row_count, key_bytes)).await;
+        total.rows.extend(added.rows);
+        drop(added.permit);
+        let aggregator = aggregator.clone();
+        let reduce =
+            move |mut total: Summary| total.reduce_rows(&aggregator.aggregation).map(|()| total);
+        self.process_summary(permit, total, reduce).await
+    }
+
+    /// Returns the summary of `batches`. Its memory is proportional to that of the result.
+    async fn collect_rows(
+        &self,
+        aggregator: &Arc<Aggregator>,
+        permit: &PartPermit,
+        batches: RowBatches,
+    ) -> Result<Summary> {
+        let mut collector = RowCollector::new(aggregator.clone(), batches, permit);
+        while let Some(required_bytes) = collector.required_bytes {
+            collector.summary.permit.grow_to(required_bytes).await;
+            let (queue, steps) = (&self.filter_masks.queue, collector.run_steps().boxed());
+            collector = queue.run_evaluation(steps, CostClass::Normal, permit).await?;
+        }
+        Ok(collector.summary)
+    }
+
+    /// Runs `process`, whose time is proportional to the rows of `summary`.
+    async fn process_summary<T: Send + 'static>(
+        &self,
+        permit: &PartPermit,
+        summary: Summary,
+        process: impl FnOnce(Summary) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.aggregation_permits.clone().acquire_owned().await;
-        run_blocking(move || {
-            let _permit = permit;
-            step()
-        })
-        .await
+        if summary.rows.len() <= MAX_INLINE_ROW_COUNT {
+            return process(summary);
+        }
+        let evaluation = async move { process(summary) }.boxed();
+        self.filter_masks.queue.run_evaluation(evaluation, CostClass::Slow, permit).await
     }
 }
 
-impl Aggregator {
-    /// Counts a column that is in memory in place, so that only one row of each value needs a sort key.
-    fn count_segment(
-        &self,
-        offset: usize,
-        mut positions: RoaringBitmap,
-        column: usize,
-    ) -> Result<Vec<KeyedRow>> {
-        let rows = self.loaded.segments[offset].get_rows();
-        let patched =
-            self.loaded.patch_lists[offset].list_differing_rows(&PatchList::default(), &[column]);
-        let (stored, mut counts) = (&positions - patched, Vec::new());
-        if !rows.has_column(column) {
-            counts.extend(stored.min().map(|position| (position, stored.len())));
-        } else if let Some(values) = rows.find_column(column) {
-            counts = count_values(&values, stored.iter().collect())?;
-        }
-        if !counts.is_empty() {
-            positions -= stored;
-        }
-        counts.sort_unstable();
-        let rows = counts.into_iter().chain(positions.iter().map(|position| (position, 1)));
-        self.collect_rows(rows.map(|(position, count)| ((offset, position as usize), count)))
-    }
+fn list_rows(
+    offset: usize,
+    positions: impl Iterator<Item = u32>,
+) -> impl Iterator<Item = WeightedRow> {
+    positions.map(move |position| ((offset, position as usize), 1))
+}
 
-    /// Returns the summary of `rows`. Its memory is proportional to that of the result.
-    fn collect_rows(&self, rows: impl Iterator<Item = WeightedRow>) -> Result<Vec<KeyedRow>> {
-        let (rows, weights) = rows.tee();
-        let mut counts = weights.map(|(_, count)| count);
-        let (mut collected, mut reduced_count, mut added_bytes) = (Vec::<KeyedRow>::new(), 0, 0);
-        self.loaded.visit_chunks(
-            rows.map(|(row, _)| row),
-            self.order.columns(),
-            |rows, values| {
-                let sort_keys = self.order.encode_keys(values)?;
-                for ((&(offset, position), sort_key), count) in
-                    rows.iter().zip(&sort_keys).zip(&mut counts)
-                {
-                    let (sort_key, reduced) = (sort_key.data(), &mut collected[..reduced_count]);
-                    let address = (self.loaded.indexes[offset], position as u32);
-                    match self.aggregation {
-                        Aggregation::Sort { limit, .. } => {
-                            if reduced
-                                .get(limit as usize - 1)
-                                .is_some_and(|last| *last.sort_key < *sort_key)
-                            {
-                                continue;
-                            }
-                        }
-                        Aggregation::Count { .. } => {
-                            if let Ok(index) =
-                                reduced.binary_search_by(|row| (*row.sort_key).cmp(sort_key))
-                            {
-                                let row = &mut reduced[index];
-                                (row.address, row.count) =
-                                    (row.address.min(address), row.count + count);
-                                continue;
-                            }
-                        }
-                    }
-                    collected.push(KeyedRow { sort_key: sort_key.into(), address, count });
-                    added_bytes += sort_key.len();
-                    if collected.len() >= 2 * reduced_count + MIN_UNREDUCED_ROW_COUNT
-                        || added_bytes > MAX_KEY_BYTES
-                    {
-                        self.aggregation.reduce_rows(&mut collected)?;
-                        (reduced_count, added_bytes) = (collected.len(), 0);
-                    }
-                }
-                Ok(())
-            },
-        )?;
-        self.aggregation.reduce_rows(&mut collected)?;
-        Ok(collected)
-    }
+fn batch_rows(mut rows: impl Iterator<Item = WeightedRow> + Send + 'static) -> RowBatches {
+    Box::new(from_fn(move || {
+        let batch = Vec::from_iter(rows.by_ref().take(MAX_BATCH_ROW_COUNT));
+        (!batch.is_empty()).then_some(Ok(batch))
+    }))
+}
+
+/// Counts a column that is in memory in place, so that only one row of each value needs a sort key.
+fn list_counted_rows(
+    loaded: &PartSegments,
+    offset: usize,
+    positions: RoaringBitmap,
+    column: usize,
+) -> RowBatches {
+    let rows = loaded.segments[offset].get_rows();
+    let patched = loaded.patch_lists[offset].list_differing_rows(&PatchList::default(), &[column]);
+    let (stored, patched) = (&positions - &patched, &positions & patched);
+    let stored_rows: RowBatches = if !rows.has_column(column) {
+        let nulls = stored.min().map(|position| ((offset, position as usize), stored.len()));
+        batch_rows(nulls.into_iter())
+    } else if let Some(values) = rows.find_column(column) {
+        Box::new(count_slices(values, offset, stored))
+    } else {
+        return batch_rows(list_rows(offset, positions.into_iter()));
+    };
+    Box::new(stored_rows.chain(batch_rows(list_rows(offset, patched.into_iter()))))
+}
+
+/// Yields the first row and the count of each value among `positions`, for one slice of `values` at a time.
+fn count_slices(
+    values: ArrayRef,
+    offset: usize,
+    positions: RoaringBitmap,
+) -> impl Iterator<Item = Result<Vec<WeightedRow>>> {
+    let mut end = 0;
+    from_fn(move || {
+        let start = positions.range(end as u32..).next()? as usize;
+        let rows = start..values.len().min(start + MAX_BATCH_ROW_COUNT);
+        end = find_batch_end(rows, MAX_COUNTED_BYTES, |rows| measure_array(&values, rows));
+        let indexes = positions.range(start as u32..end as u32).map(|row| row - start as u32);
+        let counts = count_values(&values.slice(start, end - start), indexes.collect());
+        let create_row = |(index, count)| ((offset, start + index as usize), count);
+        Some(counts.map(|counts| counts.into_iter().sorted_unstable().map(create_row).collect()))
+    })
 }

@@ -6,11 +6,11 @@ use pinrank_core::{Error, Result};
 use pinrank_index::RowMask;
 
 use super::SearchService;
+use crate::node::admission::PartPermit;
 use crate::node::filter::masks::MaskRequest;
 use crate::node::filter::parser::ParsedFilter;
 use crate::node::segments::part_segments::PartSegments;
 use crate::node::segments::shared_targets::SharedTargets;
-use crate::protocol::RankRows;
 
 impl SearchService {
     /// Fails unless `filter` excludes every live row of `loaded` that lacks the vector of `shared`.
@@ -19,7 +19,7 @@ impl SearchService {
         loaded: &PartSegments,
         shared: &SharedTargets,
         filter: Option<&Arc<ParsedFilter>>,
-        operation: &RankRows,
+        permit: &PartPermit,
     ) -> Result<()> {
         if shared.missing_rows.is_empty() {
             return Ok(());
@@ -28,15 +28,9 @@ impl SearchService {
         let masks: Vec<Option<Arc<RowMask>>> = match filter {
             None => vec![None; offsets.len()],
             Some(filter) => {
-                let max_backlog = self.config.get_max_backlog(operation.priority);
                 let predicate = &filter.predicate;
-                let request = MaskRequest {
-                    filter,
-                    predicate,
-                    is_cached: true,
-                    is_scanned: false,
-                    max_backlog,
-                };
+                let request =
+                    MaskRequest { filter, predicate, is_cached: true, is_scanned: false, permit };
                 let masks = self.filter_masks.get_masks(loaded, &offsets, request).await?;
                 masks.into_iter().map(Some).collect()
             }

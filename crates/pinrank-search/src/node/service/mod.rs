@@ -11,6 +11,7 @@ pub(crate) mod part_cache;
 pub(crate) mod part_route;
 pub(crate) mod preload;
 pub(crate) mod recovery;
+mod row_collector;
 pub(crate) mod targets;
 
 use std::sync::Arc;
@@ -31,9 +32,9 @@ use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
 
 use self::grouped_ranking::DepthRatios;
-use self::part::Access;
 use self::part_cache::PartCache;
 use self::part_route::{PartServer, add_part_route};
+use super::admission::{PartAdmission, PartPermit};
 use super::files::records::run_record_reads;
 use super::filter::live_masks::LiveMaskCache;
 use super::filter::masks::{FilterMaskCache, MaskRequest};
@@ -76,8 +77,7 @@ pub(crate) struct SearchService {
     pub filter_parser: FilterParser,
     /// Leaves half of the cores to other requests while many segments need filter codes.
     pub encoding_permits: Arc<Semaphore>,
-    /// The same for counts and orders.
-    pub aggregation_permits: Arc<Semaphore>,
+    pub admission: Arc<PartAdmission>,
     pub depth_ratios: DepthRatios,
     pub scheduler: Scheduler,
 }
@@ -85,7 +85,7 @@ pub(crate) struct SearchService {
 impl PartServer for SearchService {
     fn estimate_backlog(&self) -> Duration {
         self.scheduler.estimate_backlog(Priority::Interactive)
-            + self.filter_masks.estimate_backlog()
+            + self.filter_masks.queue.estimate_backlog()
     }
 
     fn start_queued_work(&self) {
@@ -141,19 +141,20 @@ impl SearchService {
         let _timer = (part.operation.priority == Priority::Interactive)
             .then(|| metrics::PART_SECONDS.start_timer());
         if let Some((loaded, digest)) = self.part_cache.find_part(part.snapshot, &part.selection) {
-            match self.rank_segments(loaded.clone(), &part.operation).await {
+            let permit = self.admit_part(&part, &loaded).await?;
+            match self.rank_segments(loaded.clone(), permit, &part.operation).await {
                 Err(_) if loaded.segments.iter().any(|segment| segment.is_damaged()) => {}
                 output => return Ok(PartOutput { digest, output: output? }),
             }
         }
-        let rank = |loaded: Arc<PartSegments>| {
+        let rank = |loaded: Arc<PartSegments>, permit: PartPermit| {
             loaded.segments.iter().for_each(|segment| segment.mark_ranked());
             if loaded.is_complete {
                 self.part_cache.insert_part(&part.selection, &loaded);
             }
-            self.rank_segments(loaded, &part.operation)
+            self.rank_segments(loaded, permit, &part.operation)
         };
-        let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
+        let PartOutput { digest, mut output } = self.serve_part(&part, rank).await?;
         if output.len() == 1 {
             return Ok(PartOutput { digest, output: output.remove(0) });
         }
@@ -169,17 +170,19 @@ impl SearchService {
     async fn rank_segments(
         &self,
         loaded: Arc<PartSegments>,
+        permit: PartPermit,
         operation: &RankRows,
     ) -> Result<RankOutput> {
-        let selected = measure_phase("masks", self.select_targets(&loaded, operation)).await?;
+        let selected =
+            measure_phase("masks", self.select_targets(&loaded, &permit, operation)).await?;
         let (hit_lists, group_keys) = match operation.grouping {
             // Its future would enlarge that of every search.
             Some(grouping) => {
-                Box::pin(self.rank_groups(&loaded, &selected, operation, grouping)).await?
+                Box::pin(self.rank_groups(&loaded, &permit, &selected, operation, grouping)).await?
             }
             None => {
                 let RankRows { ref queries, quota, priority, .. } = *operation;
-                (self.scan_targets(&selected, queries, quota, priority).await?, Vec::new())
+                (self.scan_targets(&permit, &selected, queries, quota, priority).await?, Vec::new())
             }
         };
         let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
@@ -190,6 +193,7 @@ impl SearchService {
         let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > max_inline_count
             || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;
         let encode_hits = move || {
+            let _permit = &permit;
             let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
             let ids = loaded.list_hit_ids(&hit_lists);
             let hit_lists = HitLists::encode(&hit_lists, &loaded.indexes, &ids);
@@ -199,20 +203,25 @@ impl SearchService {
     }
 
     /// Returns the best `k` rows for each query. A hit's target index is its segment's offset in the part.
+    /// The caller has reserved the memory of the hits.
     async fn scan_targets(
         &self,
+        permit: &PartPermit,
         selected: &SelectedTargets,
         queries: &[RankQuery],
         k: usize,
         priority: Priority,
     ) -> Result<Vec<Vec<Hit>>> {
+        if queries.is_empty() {
+            return Ok(Vec::new());
+        }
         let queries = queries.iter().map(|query| ScanQuery {
             vector: query.decode_vector(),
             k,
             min_score: query.min_score,
             targets: selected.targets.clone(),
         });
-        let scan = self.scheduler.push_queries(queries.collect(), priority)?;
+        let (scan, _record) = self.scheduler.push_queries(queries.collect(), priority, permit)?;
         let mut hit_lists =
             (measure_phase("scan", scan).await).map_err(|_| Error::internal("a scan panicked"))?;
         if selected.targets.iter().any(|target| target.index.has_failed_read()) {
@@ -224,7 +233,7 @@ impl SearchService {
 
     async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<Bounded<EncodedRows>> {
         let TakeRows { ref positions, ref columns, max_row_bytes, .. } = part.operation;
-        let take = |loaded: Arc<PartSegments>| {
+        let take = |loaded: Arc<PartSegments>, permit: PartPermit| {
             let position_lists = positions.iter().skip(loaded.offset).take(loaded.segments.len());
             let rows = Vec::from_iter(position_lists.enumerate().flat_map(|(index, positions)| {
                 positions.iter().map(move |&position| (index, position as usize))
@@ -232,13 +241,14 @@ impl SearchService {
             let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT;
             let columns = columns.clone();
             run_record_reads(is_expensive, move || {
+                let _permit = &permit;
                 Ok(match loaded.gather_bounded_rows(&rows, &columns, max_row_bytes)? {
                     Ok(batch) => Ok((batch.schema(), EncodedRows::encode(&batch)?)),
                     Err(oversized) => Err(oversized),
                 })
             })
         };
-        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, take).await?;
+        let PartOutput { digest, output } = self.serve_part(&part, take).await?;
         let mut output: Vec<_> = match output.into_iter().collect() {
             Ok(output) => output,
             Err(oversized) => return Ok(PartOutput { digest, output: Err(oversized) }),
@@ -253,20 +263,22 @@ impl SearchService {
     }
 
     async fn find_rows(self: Arc<Self>, part: Part<FindRows>) -> PartResult<Vec<RoaringBitmap>> {
-        let find = |loaded| self.match_rows(loaded, &part.operation.selector);
-        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, find).await?;
+        let find = |loaded, permit| self.match_rows(loaded, permit, &part.operation.selector);
+        let PartOutput { digest, output } = self.serve_part(&part, find).await?;
         Ok(PartOutput { digest, output: output.concat() })
     }
 
     async fn match_rows(
         &self,
         loaded: Arc<PartSegments>,
+        permit: PartPermit,
         selector: &RowCondition,
     ) -> Result<Vec<RoaringBitmap>> {
         match selector {
             RowCondition::Ids(ids) => {
                 let (is_expensive, ids) = (ids.len() > MAX_INLINE_ID_COUNT, ids.clone());
                 let find_positions = move || {
+                    let _permit = permit;
                     let list_positions =
                         |rows: Vec<(u32, u32)>| rows.iter().map(|row| row.0).collect();
                     Ok(loaded.find_id_rows(&ids).into_iter().map(list_positions).collect())
@@ -274,38 +286,47 @@ impl SearchService {
                 run_computation(is_expensive, find_positions).await
             }
             RowCondition::Predicate(text) => {
-                let (text, schema) = (text.as_str().into(), &loaded.snapshot.schema);
-                let filter = &self.filter_parser.parse_filter(&text, schema).await?;
-                let mut matches = self.match_codes(&loaded, filter).await?;
-                let request = MaskRequest {
-                    filter,
-                    predicate: &filter.predicate,
-                    is_cached: self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT),
-                    is_scanned: false,
-                    // A takedown may wait for this, so it is never refused.
-                    max_backlog: Duration::MAX,
-                };
-                let offsets = matches.iter().positions(Option::is_none).collect_vec();
-                let masks = self.filter_masks.get_masks(&loaded, &offsets, request).await?;
-                let is_expensive =
-                    masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
-                let convert_masks = move || {
-                    for (offset, mask) in offsets.into_iter().zip(masks) {
-                        matches[offset] = Some(mask.iter_positions().collect());
-                    }
-                    Ok(matches.into_iter().flatten().collect())
-                };
-                run_computation(is_expensive, convert_masks).await
+                self.match_predicate(&loaded, &permit, &text.as_str().into()).await
             }
         }
     }
 
+    /// Returns the rows of each segment that satisfy the filter `text`, deleted ones included.
+    async fn match_predicate(
+        &self,
+        loaded: &Arc<PartSegments>,
+        permit: &PartPermit,
+        text: &Arc<str>,
+    ) -> Result<Vec<RoaringBitmap>> {
+        let filter =
+            &self.filter_parser.parse_filter(text, &loaded.snapshot.schema, permit).await?;
+        let mut matches = self.match_codes(loaded, filter).await?;
+        let request = MaskRequest {
+            filter,
+            predicate: &filter.predicate,
+            is_cached: self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT),
+            is_scanned: false,
+            permit,
+        };
+        let offsets = matches.iter().positions(Option::is_none).collect_vec();
+        let masks = self.filter_masks.get_masks(loaded, &offsets, request).await?;
+        let is_expensive =
+            masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        let convert_masks = move || {
+            for (offset, mask) in offsets.into_iter().zip(masks) {
+                matches[offset] = Some(mask.iter_positions().collect());
+            }
+            Ok(matches.into_iter().flatten().collect())
+        };
+        run_computation(is_expensive, convert_masks).await
+    }
+
     /// A takedown waits for this, so it uses no queue, no patch and usually no other thread.
     async fn find_ids(self: Arc<Self>, part: Part<FindIds>) -> PartResult<Vec<(i64, u32, u32)>> {
-        let find_live_rows = |loaded: Arc<PartSegments>| {
+        let find_live_rows = |loaded: Arc<PartSegments>, permit: PartPermit| {
             let ids = part.operation.ids.clone();
             run_computation(ids.len() > MAX_INLINE_ID_COUNT, move || {
-                let mut rows = Vec::new();
+                let (_permit, mut rows) = (permit, Vec::new());
                 for (id_rows, &index) in loaded.find_id_rows(&ids).iter().zip(&loaded.indexes) {
                     for &(position, id_index) in id_rows {
                         if !loaded.snapshot.segments[index as usize].deleted.contains(position) {
@@ -319,8 +340,7 @@ impl SearchService {
                 Ok(rows)
             })
         };
-        let PartOutput { digest, output } =
-            self.serve_part(&part, Access::Ids, find_live_rows).await?;
+        let PartOutput { digest, output } = self.serve_part(&part, find_live_rows).await?;
         Ok(PartOutput { digest, output: output.concat() })
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::SearchService;
+use crate::node::admission::{PartOperation, PartPermit};
 use crate::node::segments::loaded_segment::LoadedSegment;
 use crate::node::segments::loader::{TableSegment, is_quick_to_load};
 use crate::node::segments::part_segments::PartSegments;
@@ -43,13 +44,13 @@ pub(crate) enum Access {
 
 impl SearchService {
     /// Loads the segments of `part`, and returns the outputs of `serve`. There is one, unless the
-    /// segments do not fit in memory together.
-    pub async fn serve_part<O, T, F: Future<Output = Result<T>>>(
+    /// segments do not fit in memory together. A part holds no permit while it waits for a load.
+    pub async fn serve_part<O: PartOperation, T, F: Future<Output = Result<T>>>(
         &self,
         part: &Part<O>,
-        access: Access,
-        serve: impl Fn(Arc<PartSegments>) -> F,
+        serve: impl Fn(Arc<PartSegments>, PartPermit) -> F,
     ) -> PartResult<Vec<T>> {
+        let access = O::ACCESS;
         let snapshot = self.get_snapshot(part.snapshot, part.waits_for_loads);
         let mut snapshot = measure_phase("snapshot", snapshot).await?;
         if let SegmentSelection::WithoutRows { rows, .. } = &part.selection {
@@ -76,7 +77,8 @@ impl SearchService {
                 self.load_patches(&mut loaded).await?;
             }
             let loaded = Arc::new(loaded);
-            let output = serve(loaded.clone()).await;
+            let permit = self.admit_part(part, &loaded).await?;
+            let output = serve(loaded.clone(), permit).await;
             if output.is_err()
                 && let Some(damaged) = loaded.segments.iter().find(|segment| segment.is_damaged())
             {
@@ -95,6 +97,19 @@ impl SearchService {
             digest: compute_digest(indexes.into_iter().zip(segment_ids)),
             output: outputs,
         })
+    }
+
+    /// Waits for the memory that `part` needs for `loaded`. No queue refuses the part of a write.
+    pub async fn admit_part<O: PartOperation>(
+        &self,
+        part: &Part<O>,
+        loaded: &PartSegments,
+    ) -> Result<PartPermit> {
+        let has_token = part.token_id.is_some();
+        let demand = part.operation.estimate_demand(loaded, has_token);
+        self.admission
+            .admit_part(part.token_id, demand, has_token || O::ACCESS == Access::Scan)
+            .await
     }
 
     /// Returns the indexes of the selected segments.

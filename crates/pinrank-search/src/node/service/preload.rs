@@ -11,6 +11,8 @@ use pinrank_table::SegmentRef;
 use tokio::time::timeout;
 
 use super::SearchService;
+use crate::Priority;
+use crate::node::admission::Flow;
 use crate::node::segments::loader::TableSegment;
 use crate::protocol::LoadPriority;
 use crate::protocol::capacity::{GetCapacity, ReleaseSegments};
@@ -81,11 +83,14 @@ impl SearchService {
             segments = loads => segments?,
             never = self.segments.reservations.renew_segments(ids) => never,
         };
+        let permit =
+            self.admission.create_permit(Flow { token_id: None, priority: Priority::Batch });
         for (segment, source) in segments.iter().zip(&sources) {
             if load_priority == LoadPriority::Background {
                 self.segments.wait_until_optimized(segment).await;
             }
-            let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
+            let precomputation =
+                self.filter_masks.precompute_masks(segment, &source.schema, &permit);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
         }
         Ok(())

@@ -8,6 +8,7 @@ use pinrank_index::ScanTarget;
 
 use super::SearchService;
 use super::code_filters::CodeMatch;
+use crate::node::admission::PartPermit;
 use crate::node::filter::masks::MaskRequest;
 use crate::node::filter::parser::ParsedFilter;
 use crate::node::filter::slots::{MIN_CHEAP_USE_COUNT, MIN_USE_COUNT};
@@ -20,20 +21,21 @@ impl SearchService {
     pub async fn select_targets(
         &self,
         loaded: &Arc<PartSegments>,
+        permit: &PartPermit,
         operation: &RankRows,
     ) -> Result<SelectedTargets> {
         let schema = &loaded.snapshot.schema;
         let column = schema.get_vector_column(operation.vector_column)?;
         let shared = self.get_shared_targets(loaded, column).await?;
         let Some(text) = &operation.filter else {
-            self.check_missing_vectors(loaded, &shared, None, operation).await?;
+            self.check_missing_vectors(loaded, &shared, None, permit).await?;
             return Ok(shared.all.clone().remove_segments(&shared.unindexed_offsets));
         };
-        let filter = &self.filter_parser.parse_filter(text, schema).await?;
+        let filter = &self.filter_parser.parse_filter(text, schema, permit).await?;
         if let Some(selected) = shared.find_selection(filter) {
             return Ok(selected);
         }
-        self.check_missing_vectors(loaded, &shared, Some(filter), operation).await?;
+        self.check_missing_vectors(loaded, &shared, Some(filter), permit).await?;
         let is_recurring = self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT);
         let code_matches = match &filter.keyed {
             Some(keyed) if self.should_use_codes(filter, is_recurring) => {
@@ -54,7 +56,6 @@ impl SearchService {
             targets.push(ScanTarget { code_filter, ..target.clone() });
             offsets.push(offset);
         }
-        let max_backlog = self.config.get_max_backlog(operation.priority);
         // Unlike other residuals, a test of words or list items is evaluated alone from its first use on.
         let is_residual_cached = filter.residual.as_ref().is_some_and(|residual| {
             !residual.tests_only_terms()
@@ -72,8 +73,7 @@ impl SearchService {
             if masked_targets.is_empty() {
                 continue;
             }
-            let request =
-                MaskRequest { filter, predicate, is_cached, is_scanned: true, max_backlog };
+            let request = MaskRequest { filter, predicate, is_cached, is_scanned: true, permit };
             let masks = self.filter_masks.get_masks(loaded, &masked_offsets, request).await?;
             for (target, mask) in masked_targets.into_iter().zip(masks) {
                 target.filter = Some(mask);

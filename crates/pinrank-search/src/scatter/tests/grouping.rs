@@ -9,6 +9,7 @@ use pinrank_rpc::Router;
 use pinrank_table::RowAddress;
 
 use super::faults::add_delaying_route;
+use crate::node::admission::SCAN_BYTES_PER_HIT;
 use crate::protocol::aggregation::AggregateRows;
 use crate::protocol::{RankRows, TakeRows};
 use crate::scatter::quota::QuotaPolicy;
@@ -130,6 +131,36 @@ async fn groups_counts_and_orders_equal_brute_force() {
         }
         verify_aggregations(&cluster, &table).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_pool_limits_the_depth_of_scans_even_if_groups_have_large_values() {
+    let mut cluster = TestCluster::start().await;
+    // The pool allows scans of 410 hits beyond the quota.
+    let (memory_budget_bytes, min_part_memory_bytes) = (8 << 20, 0);
+    let config = SearchConfig { memory_budget_bytes, min_part_memory_bytes, ..create_config() };
+    let node = cluster.add_node(None, config).await;
+    let (mut table, query) = create_table(&cluster).await;
+    verify_groups(&cluster, &mut table, &query, Priority::Interactive).await;
+    verify_aggregations(&cluster, &table).await;
+
+    let grouping = Some(Grouping { column: CAPTION_COLUMN, size: 1 });
+    let request = RankRequest { grouping, columns: [].into(), ..table.create_request(1, 30, 100) };
+    let rows = table.rank_by_brute_force(&RankRequest { k: usize::MAX, ..request.clone() }, &query);
+    let (best_id, worst_id) = (rows[0].1, rows[rows.len() - 1].1);
+    let format_caption = |id: i64| match id {
+        _ if id == best_id => "x".repeat(100_000),
+        _ if id == worst_id => "worst".to_owned(),
+        _ => (id % 10).to_string(),
+    };
+    table.merge_captions(|id| Some(format_caption(id))).await;
+    let request = RankRequest { snapshot: table.snapshot.clone(), vectors: vec![query], ..request };
+    let admission = node.search.get_admission();
+    admission.take_peak_bytes();
+    let ranking = cluster.search.rank(request).await.unwrap();
+    let expected = rows.iter().unique_by(|row| format_caption(row.1)).map(|row| row.2);
+    itertools::assert_equal(ranking.addresses, expected);
+    assert!(admission.take_peak_bytes() < rows.len() / 2 * SCAN_BYTES_PER_HIT);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! Search nodes and a coordinator in one process, over loopback sockets, against brute force.
 
+mod admission;
 mod background;
 mod capacity;
 mod exactness;

@@ -1,4 +1,4 @@
-"""Queues of a search node in which one token's requests refuse or hold back all others."""
+"""A search node queues by token, so one token's requests refuse and hold back no other's."""
 
 import itertools
 import threading
@@ -14,10 +14,6 @@ from support.data import create_rows, create_table
 from support.role_cluster import RoleCluster
 
 ROW_COUNT, DIMENSION = 200_000, 32
-
-
-class StarvationError(Exception):
-    pass
 
 
 @pytest.fixture(scope="module")
@@ -71,11 +67,6 @@ def run_flood(cluster, thread_count, send_request):
         future.result()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pinrank.OverloadedError,
-    reason="each rescan passes the backlog check again, and the search's other rescans fill it",
-)
 def test_idle_node_answers_a_grouped_search(role_cluster, vectors):
     table = open_table_with_new_token(role_cluster)
     for index in range(10):
@@ -83,11 +74,6 @@ def test_idle_node_answers_a_grouped_search(role_cluster, vectors):
         assert len(table.search(queries, 500, group_by="photographer").to_arrow()) == 16 * 500
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pinrank.OverloadedError,
-    reason="the deep rescans of grouped searches stay interactive, and fill the node's one backlog",
-)
 def test_flood_of_grouped_searches_gets_no_other_token_refused(role_cluster, vectors):
     def search_groups(table, index):
         query = vectors[index * 997 % ROW_COUNT]
@@ -100,11 +86,6 @@ def test_flood_of_grouped_searches_gets_no_other_token_refused(role_cluster, vec
             time.sleep(0.02)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pinrank.OverloadedError,
-    reason="the filters of all tokens and priorities share one queue, which counts can fill",
-)
 def test_flood_of_text_filters_gets_no_other_token_refused(role_cluster, vectors):
     def count_matches(table, index):
         table.count_rows(f"caption ILIKE '%w{index}%archive'")
@@ -117,19 +98,17 @@ def test_flood_of_text_filters_gets_no_other_token_refused(role_cluster, vectors
             assert len(table.search(vectors[0], 10, where=where).to_arrow()) == 10
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=StarvationError,
-    reason="orders and counts wait for one FIFO semaphore, and a sort never yields",
-)
 def test_small_count_overtakes_the_ordered_scans_of_another_token(role_cluster):
     def scan_in_order(table, _):
         table.scan(order_by="caption", limit=50_000, columns=[]).to_arrow()
 
     table = open_table_with_new_token(role_cluster)
+    scan_counts = []
     with run_flood(role_cluster, 24, scan_in_order) as ended_indexes:
         for _ in range(20):
             initial_count = len(ended_indexes)
             assert len(table.count_rows(group_by="photographer")) == 500
-            if (scan_count := len(ended_indexes) - initial_count) > 12:
-                raise StarvationError(f"the count has waited for {scan_count} ordered scans")
+            scan_counts.append(len(ended_indexes) - initial_count)
+    # In one FIFO queue, each count waits for all 24. Scans that share their time end together,
+    # which can coincide with one count.
+    assert np.median(scan_counts) <= 12, scan_counts

@@ -1,0 +1,39 @@
+# A search node queues and reserves by token
+
+**Problem.** A search node knew neither a part's token nor its size. Independent models found six faults from that, in
+[memory](bugs/concurrent-parts-exceed-search-memory.md) and in [its three queues](bugs/flood-refuses-other-tokens.md). Each new kind of request
+(groups, orders, long filters) had brought a limit for one part, and none for all parts together.
+
+## Design
+
+A part carries the token of its read. Its *flow* is that token and its priority; writes have no token, and so their own two flows.
+`serve_part` is the only way to a part's segments. It requires a `PartOperation`, which has no default for the demand, and yields a
+`PartPermit`, without which a part cannot scan, parse or evaluate. The alternatives were rejected by reasoning, and have no measurements.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When is a part admitted? | After its segments are loaded. Row counts and the longest ID are known then | At its arrival: a part that waits for a hanging store would hold memory |
+| How much does it reserve then? | What its message determines. Parses, masks, rescans and sort keys are added when they are known | The worst case: 128 MiB for a count of 300 agencies, and masks for each search that codes answer |
+| How do parts that wait while they hold memory avoid a deadlock? | One *overflow slot* without a limit. Its part never waits, and flows get it in turn | Letting the oldest part exceed the pool. A part larger than the pool then waits for every older one, and either starves or blocks all behind it |
+| How much may a flow hold? | Three times what it leaves free: 3/4 alone, 3/7 each for two | A fixed share, which the two priorities of one token would fill |
+| What does a small search pay? | One atomic addition and one subtraction, up to 1 MiB, from an allowance of a quarter of the pool | The ledger's lock for each search |
+| Who is refused past the scan's budget? | The flows with at least half the cost of the largest. Small searches are recorded only above a quarter of the budget | A counter for each token in a hashed array: a collision refuses an innocent token |
+| The order of evaluations | The flow with the least weighted time, and in it the evaluation with the least run time | Run time alone, which loses to a flood of short evaluations. Turns by slice, in which 100 lookups of postings wait for 100 slices of 5 ms |
+| The priority of a grouped search | Batch, once its scans together are deeper than 16,384 rows | A test of each scan, which still admits 16 at once |
+
+The pool has 48 MiB plus a sixteenth of `--search-memory`. A queue checks a part only once, so its own evaluations and rescans never refuse it.
+
+Counts and orders now run in the evaluations' queue. A collector that needs more memory drops the chunk that it has just read, waits, and reads it again,
+because an evaluation may not wait. That happens once for each quarter by which it grows.
+
+## A deadlock found by reading
+
+The first version of a count merged its segments' results in the consumer of a stream. While that waited for memory, the other segments were not polled, and
+one could hold the lock of a column that the part in the overflow slot needed. Each segment now merges its own result.
+
+## What remains outside the reservations
+
+- One part can exceed the pool by itself: it reserves about 130 MiB for a top 1,000,000 or for a filter of 1 MiB, which raised the resident size by 228 MiB, and more with groups or long IDs.
+- A reply between its encoding and its transmission, and the results of a part whose segments do not fit in memory together.
+- A take without a size limit, which only writes and `vector_ids` send, counts its segments' mean row.
+- What one thread needs for one step, such as a chunk of 2 MiB.
