@@ -22,6 +22,7 @@ mod reply_budget;
 mod routes;
 mod row_count;
 mod rows;
+mod shared_orders;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,7 @@ use self::quota::QuotaPolicy;
 pub use self::rank::is_interactive_size;
 pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
+use self::shared_orders::SharedOrders;
 use self::spread::SpreadRecord;
 pub use self::threshold::{FIRST_THRESHOLD_K, get_max_step_row_count};
 use self::traffic_class::TrafficClass;
@@ -86,6 +88,7 @@ struct ClusterState {
     prefers_first_group: bool,
     max_slice_blob_bytes: usize,
     admission: Admission,
+    shared_orders: SharedOrders,
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
     rankings: Arc<()>,
@@ -121,6 +124,7 @@ impl SearchCluster {
             prefers_first_group: config.prefers_first_group,
             max_slice_blob_bytes: config.routing.max_slice_blob_bytes,
             admission: Admission::new(config),
+            shared_orders: SharedOrders::default(),
             lookahead_lock: Arc::default(),
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),

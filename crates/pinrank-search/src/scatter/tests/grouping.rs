@@ -1,20 +1,24 @@
 //! Rankings with groups, counts and orders, on several nodes whose parts overlap.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use itertools::Itertools;
-use pinrank_core::Metric;
+use parking_lot::Mutex;
+use pinrank_core::{Error, Metric};
 use pinrank_rpc::Router;
+use pinrank_rpc::testing::create_client;
 use pinrank_table::RowAddress;
 
 use super::faults::add_delaying_route;
 use crate::node::admission::SCAN_BYTES_PER_HIT;
 use crate::protocol::aggregation::AggregateRows;
-use crate::protocol::{RankRows, TakeRows};
+use crate::protocol::{Part, RankRows, TakeRows};
 use crate::scatter::quota::QuotaPolicy;
 use crate::scatter::{Priority, RankRequest};
-use crate::testing::cluster::{TestCluster, create_config};
+use crate::testing::cluster::{TestCluster, add_mock_route, create_config, forward_part};
 use crate::testing::table::{TestTable, list_live_rows};
 use crate::{Aggregation, Grouping, SearchConfig};
 
@@ -161,6 +165,58 @@ async fn small_pool_limits_the_depth_of_scans_even_if_groups_have_large_values()
     let expected = rows.iter().unique_by(|row| format_caption(row.1)).map(|row| row.2);
     itertools::assert_equal(ranking.addresses, expected);
     assert!(admission.take_peak_bytes() < rows.len() / 2 * SCAN_BYTES_PER_HIT);
+}
+
+#[tokio::test]
+async fn concurrent_ranges_of_an_order_share_their_sorts() {
+    let (mut cluster, mut router) = (TestCluster::start().await, Router::new());
+    let backend = cluster.add_nodes(1, None).await.remove(0);
+    backend.membership.leave().await.unwrap();
+    let (address, client) = (backend.membership.local_node().address.clone(), create_client());
+    let limits = Arc::new(Mutex::new(BTreeSet::new()));
+    let sent_limits = limits.clone();
+    add_mock_route(&mut router, move |part: Part<AggregateRows>| {
+        let Aggregation::Sort { limit, .. } = part.operation.aggregation else { unreachable!() };
+        sent_limits.lock().insert(limit);
+        let reply = forward_part(client.clone(), address.clone(), part);
+        async move {
+            if limit > 30_000 {
+                Err(Error::invalid_argument("too many").into())
+            } else {
+                reply.await
+            }
+        }
+    });
+    cluster.add_mock_node(0, router).await;
+    let table = TestTable::create_random(&cluster, &[10_000; 2]).await;
+    let sort_rows = async |(min_bucket, rows): (i64, Range<u64>)| {
+        let (filter, order_by) = (format!("bucket >= {min_bucket}"), "bucket DESC".into());
+        let sort = cluster.search.sort_rows(
+            &table.snapshot,
+            Some(&filter),
+            order_by,
+            rows.clone(),
+            |_| Ok(()),
+        );
+        let actual = sort.await?;
+        let matches = list_live_rows(&table.snapshot).filter(|(id, _)| id % 100 >= min_bucket);
+        let expected = matches.sorted_by_key(|(id, _)| (-(id % 100), *id)).map(|row| row.1);
+        assert_eq!(actual.match_count, expected.len() as u64);
+        itertools::assert_equal(
+            actual.addresses,
+            expected.take(rows.end as usize).skip(rows.start as usize),
+        );
+        Ok::<_, Error>(())
+    };
+    let ranges = (85..105).map(|index| (0, index * 200..index * 200 + 200));
+    let outcomes = join_all(ranges.chain([(1, 17_000..18_000)]).map(sort_rows)).await;
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    assert_eq!(std::mem::take(&mut *limits.lock()), [17_200, 18_000, 21_000].into());
+
+    // A range that fails does not fail the others.
+    let ranges = [1..17_000, 1..18_000, 1..40_000, 1..19_000].map(|rows| (0, rows));
+    let outcomes = join_all(ranges.map(sort_rows)).await;
+    assert_eq!(outcomes.iter().map(Result::is_ok).collect_vec(), [true, true, false, true]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,8 +10,10 @@ use pinrank_table::{RowAddress, Snapshot};
 pub(super) const COUNT_COLUMN_NAME: &str = "_count";
 
 pub(super) struct AggregatedRows {
-    /// That of the whole result. An ordered scan has only the addresses up to the end of its request.
+    /// That of the whole result. An ordered scan has only the addresses of its request.
     pub row_count: u64,
+    /// The offset in the whole result of the first address.
+    first_offset: usize,
     addresses: Vec<RowAddress>,
     counts: Option<Int64Array>,
 }
@@ -43,11 +45,19 @@ impl AggregatedRows {
         snapshot: &Snapshot,
         filter: Option<&str>,
         aggregation: Aggregation,
+        offset: u64,
         reserve_memory: impl Fn(usize) -> Result<()>,
     ) -> Result<Self> {
         let is_count = matches!(aggregation, Aggregation::Count { .. });
-        let rows = search.aggregate_rows(snapshot, filter, aggregation, reserve_memory).await?;
+        let rows = match aggregation {
+            Aggregation::Sort { order_by, limit } => {
+                let rows = offset.min(limit)..limit;
+                search.sort_rows(snapshot, filter, order_by, rows, reserve_memory).await?
+            }
+            _ => search.aggregate_rows(snapshot, filter, aggregation, reserve_memory).await?,
+        };
         Ok(Self {
+            first_offset: if is_count { 0 } else { offset as usize },
             row_count: if is_count { rows.addresses.len() as u64 } else { rows.match_count },
             addresses: rows.addresses,
             counts: is_count.then(|| rows.counts.iter().map(|&count| count as i64).collect()),
@@ -70,6 +80,6 @@ impl AggregatedRows {
         row_count: usize,
     ) -> (Vec<RowAddress>, Option<Int64Array>) {
         let counts = self.counts.as_ref().map(|counts| counts.slice(offset, row_count));
-        (self.addresses[offset..][..row_count].to_vec(), counts)
+        (self.addresses[offset - self.first_offset..][..row_count].to_vec(), counts)
     }
 }

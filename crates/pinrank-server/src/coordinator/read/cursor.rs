@@ -171,9 +171,15 @@ impl Cursor {
         let (row_counts, order) = if let Some(aggregation) = aggregation {
             let merge_memory = reservation.reserve_sibling(0)?;
             let reserve_memory = move |byte_count| merge_memory.grow_to(byte_count);
-            let filter = request.filter.as_deref();
-            let rows =
-                AggregatedRows::open(&search, &snapshot, filter, aggregation, reserve_memory);
+            let (filter, offset) = (request.filter.as_deref(), requested_range.start);
+            let rows = AggregatedRows::open(
+                &search,
+                &snapshot,
+                filter,
+                aggregation,
+                offset,
+                reserve_memory,
+            );
             let rows = Box::pin(rows).await?;
             cursor_bytes += rows.count_bytes();
             reservation.grow_to(cursor_bytes)?;
