@@ -18,4 +18,7 @@ the largest rows, since that could mean a batch for every row and column.
 
 **Cost.** A segment that compresses well has more row groups, each with its own dictionaries. The format is unchanged.
 
-**Still open,** each with an expected failure: a filter that needs the codes of the large column itself, and a segment with the row groups of an earlier release.
+**A filter that needs the codes of the large column itself** stayed open at first. A column with a batch of over 32 MiB now gets no codes in that segment, so the general evaluator tests it,
+in chunks that follow the records' sizes. Batches of a column in memory have about 4 MiB instead of 32,768 rows.
+
+**Still open,** with an expected failure: a segment with the row groups of an earlier release.

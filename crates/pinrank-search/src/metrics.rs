@@ -23,6 +23,8 @@ pinrank_core::define_metrics! {
         "Reads of local files that missed the page cache; each covers rows of one segment";
     FILTER_EVALUATIONS: IntCounter = "pinrank_search_filter_evaluations_total",
         "Segments on which the general evaluator ran a filter";
+    POSTINGS_BUILDS: IntCounter = "pinrank_search_postings_builds_total",
+        "Segments whose postings of a column a filter has built, or has found too large";
     GROUP_RESCANS: IntCounter = "pinrank_search_group_rescans_total",
         "Scans that a query with group_by needed after its first on a search node";
     ENCODED_VALUES: IntCounter = "pinrank_search_filter_values_encoded_total",

@@ -1,14 +1,17 @@
 """Concurrent requests stay within the documented memory of a search node."""
 
+import time
 from contextlib import suppress
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import pinrank
 from support.data import create_rows, create_table
 from support.memory import MEASURED_ENVIRONMENT, MIB, generate_rows, limit_memory_growth
-from support.role_cluster import RoleCluster
+from support.role_cluster import RoleCluster, sum_metric
 
 
 @pytest.fixture
@@ -83,3 +86,28 @@ def test_concurrent_grouped_batches_stay_within_the_search_memory(role_cluster):
         for batches in vectors[generator.integers(0, row_count, (3, 14, 17))]:
             assert set(role_cluster.executor.map(search_groups, batches)) <= {17_000, None}
             check_growth()
+
+
+@pytest.mark.parametrize("search_memory_mib", [32, 512])
+def test_word_search_stays_within_the_search_memory_and_builds_postings_once(
+    role_cluster, search_memory_mib
+):
+    """The postings take about 100 MB, in several blocks."""
+    row_count, word_count = 100_000, 40
+    node, _ = start_search_node(role_cluster, search_memory_mib * MIB)
+    words = pa.array(np.arange(row_count * word_count)).cast(pa.string())
+    offsets = np.arange(0, len(words) + 1, word_count, dtype=np.int32)
+    captions = pc.binary_join(pa.ListArray.from_arrays(offsets, words), " ")
+    rows = generate_rows(np.arange(row_count), caption=captions)
+    table = create_table(role_cluster.connect_client(), "photos", rows)
+    role_cluster.wait_until_indexed()
+    build_counts = set()
+    with limit_memory_growth(node, 290 * MIB):
+        for word in [12345, 2_000_001, row_count * word_count - 1]:
+            matches = table.scan(where=f"match(caption, '{word}')", columns=[]).to_arrow()
+            assert matches["id"].to_pylist() == [word // word_count]
+            build_counts.add(sum_metric(node.http_url, "pinrank_search_postings_builds_total"))
+            # A node evicts what exceeds its budget every 2 s.
+            time.sleep(2.5)
+    assert len(build_counts) == 1
+    assert build_counts != {0}

@@ -60,19 +60,7 @@ def test_adjacent_large_rows_load_within_the_memory_limit(small_cluster):
     check_peak_memory(small_cluster, *create_skewed_table(small_cluster))
 
 
-@pytest.mark.parametrize(
-    "where",
-    [
-        "rating = 0",
-        "caption LIKE '%1'",
-        pytest.param(
-            "caption = ''",
-            marks=pytest.mark.xfail(
-                strict=True, raises=MemoryLimitError, reason="batches of keys have equal row counts"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("where", ["rating = 0", "caption LIKE '%1'", "caption = ''"])
 def test_adjacent_large_rows_are_filtered_within_the_memory_limit(small_cluster, where):
     table, first_vector = create_skewed_table(small_cluster, rating=np.arange(100_000) % 5)
     assert table.search(first_vector, k=1, where=where, columns=["id"]).to_arrow().num_rows == 1

@@ -37,8 +37,6 @@ pub struct EvaluationCache {
     conjuncts: Mutex<VecDeque<(Arc<Expression>, PartialMatches)>>,
     dictionaries: Mutex<HashMap<Vec<usize>, DictionarySlot>>,
     postings: Mutex<Vec<Arc<Postings>>>,
-    /// Lets concurrent evaluations share the creation of postings.
-    pub postings_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl EvaluationCache {

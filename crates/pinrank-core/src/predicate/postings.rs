@@ -2,6 +2,7 @@
 //! See journal/word-filters.md.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, LargeBinaryArray, NullBufferBuilder};
@@ -21,6 +22,12 @@ use crate::Result;
 const MIN_ROWS_PER_GAP_BYTE: usize = 16;
 /// The bit of each byte of a gap that says that another byte follows.
 const CONTINUATION_BIT: u8 = 0x80;
+/// A builder ends a block when its lists take this much, several times the size of the block.
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// A term's share of a hash table that has just doubled, and the least allocations of its key and list.
+const PENDING_BYTES_PER_TERM: usize = 128;
+/// A builder checks its size after this many rows.
+const SLICE_ROW_COUNT: usize = 1024;
 
 /// The words or the list items of a column, or of a field of it.
 #[derive(Clone, Debug)]
@@ -62,9 +69,17 @@ pub struct Postings {
     pub(super) column: TermColumn,
     row_count: usize,
     nulls: Option<NullBuffer>,
+    blocks: Vec<PostingsBlock>,
+}
+
+/// The postings of consecutive rows. Its lists count rows from the first one of `bitmap_range`.
+#[derive(Debug)]
+struct PostingsBlock {
+    /// The bytes of a bitmap of all rows that have the block's rows.
+    bitmap_range: Range<usize>,
     /// Ascending.
     terms: LargeBinaryArray,
-    /// For each term: a bitmap of all rows or, if it is shorter, the gaps between its rows in LEB128.
+    /// For each term: those bytes or, if they are shorter, the gaps between its rows in LEB128.
     row_lists: LargeBinaryArray,
 }
 
@@ -72,7 +87,11 @@ pub struct Postings {
 pub struct PostingsBuilder {
     column: TermColumn,
     nulls: NullBufferBuilder,
+    blocks: Vec<PostingsBlock>,
+    /// The lists of the rows after `blocks`, their size, and the start of their `bitmap_range`.
     row_lists: HashMap<Box<[u8]>, GapList>,
+    pending_bytes: usize,
+    first_byte: usize,
 }
 
 #[derive(Default)]
@@ -108,36 +127,69 @@ fn decode_gaps(bytes: &[u8], bitmap: &mut [u8]) {
 }
 
 impl PostingsBuilder {
+    /// About the most that a builder takes beside its blocks, unless 1,024 rows of one chunk need more.
+    pub const MAX_WORKING_BYTES: usize = 2 * MAX_PENDING_BYTES;
+
     /// Creates a builder without rows.
     pub fn new(column: TermColumn) -> Self {
-        Self { column, nulls: NullBufferBuilder::new(0), row_lists: HashMap::default() }
+        let (blocks, row_lists, pending_bytes, first_byte) = Default::default();
+        let nulls = NullBufferBuilder::new(0);
+        Self { column, nulls, blocks, row_lists, pending_bytes, first_byte }
     }
 
     /// Appends rows of the table's column at [`TermColumn::column_index`].
     pub fn append_rows(&mut self, values: &ArrayRef) -> Result<()> {
+        for start in (0..values.len()).step_by(SLICE_ROW_COUNT) {
+            self.append_slice(&values.slice(start, SLICE_ROW_COUNT.min(values.len() - start)))?;
+            if self.pending_bytes >= MAX_PENDING_BYTES {
+                self.end_block();
+            }
+        }
+        Ok(())
+    }
+
+    fn append_slice(&mut self, values: &ArrayRef) -> Result<()> {
         let (values, nulls) = self.column.column.select_values(values);
-        let first_row = self.nulls.len();
+        let first_row = self.nulls.len() - 8 * self.first_byte;
         match nulls {
             Some(nulls) => self.nulls.append_buffer(&nulls),
             None => self.nulls.append_n_non_nulls(values.len()),
         }
-        visit_terms(values, self.column.kind, |row, term| match self.row_lists.get_mut(term) {
-            Some(list) => list.append_row(first_row + row),
-            None => self.row_lists.entry(term.into()).or_default().append_row(first_row + row),
+        visit_terms(values, self.column.kind, |row, term| {
+            let list = match self.row_lists.get_mut(term) {
+                Some(list) => list,
+                None => {
+                    self.pending_bytes += PENDING_BYTES_PER_TERM + term.len();
+                    self.row_lists.entry(term.into()).or_default()
+                }
+            };
+            let old_capacity = list.bytes.capacity();
+            list.append_row(first_row + row);
+            self.pending_bytes += list.bytes.capacity() - old_capacity;
         })
     }
 
-    /// Returns the postings of the appended rows.
-    pub fn finish(mut self) -> Postings {
-        let row_count = self.nulls.len();
-        let mut entries = Vec::from_iter(self.row_lists);
+    /// Returns the size of the completed blocks.
+    pub fn count_block_bytes(&self) -> usize {
+        self.blocks.iter().map(PostingsBlock::memory_bytes).sum()
+    }
+
+    /// Converts the rows since the last block into one.
+    pub fn end_block(&mut self) {
+        let bitmap_range = self.first_byte..self.nulls.len().div_ceil(8);
+        let row_count = self.nulls.len() - 8 * self.first_byte;
+        (self.first_byte, self.pending_bytes) = (self.nulls.len() / 8, 0);
+        let mut entries = Vec::from_iter(std::mem::take(&mut self.row_lists));
+        if entries.is_empty() {
+            return;
+        }
         entries.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
         let mut terms = LargeBinaryArray::from_iter_values(entries.iter().map(|(term, _)| term));
         let encode_list = |(_, list): (_, GapList)| {
             if list.bytes.len() * MIN_ROWS_PER_GAP_BYTE < row_count {
                 return list.bytes;
             }
-            let mut bitmap = vec![0; row_count.div_ceil(8)];
+            let mut bitmap = vec![0; bitmap_range.len()];
             decode_gaps(&list.bytes, &mut bitmap);
             bitmap
         };
@@ -145,14 +197,51 @@ impl PostingsBuilder {
             LargeBinaryArray::from_iter_values(entries.into_iter().map(encode_list));
         terms.shrink_to_fit();
         row_lists.shrink_to_fit();
-        Postings { column: self.column, row_count, nulls: self.nulls.finish(), terms, row_lists }
+        self.blocks.push(PostingsBlock { bitmap_range, terms, row_lists });
+    }
+
+    /// Returns the postings of the appended rows.
+    pub fn finish(mut self) -> Postings {
+        self.end_block();
+        let (row_count, nulls) = (self.nulls.len(), self.nulls.finish());
+        Postings { column: self.column, row_count, nulls, blocks: self.blocks }
+    }
+}
+
+impl PostingsBlock {
+    fn memory_bytes(&self) -> usize {
+        self.terms.get_array_memory_size() + self.row_lists.get_array_memory_size()
+    }
+
+    /// Sets the bits of the rows that have `term`, in a `bitmap` of all rows.
+    fn set_term_rows(&self, term: &[u8], bitmap: &mut [u8]) {
+        let Some(list) = self.find_row_list(term) else { return };
+        let bitmap = &mut bitmap[self.bitmap_range.clone()];
+        if list.len() == bitmap.len() {
+            bitmap.iter_mut().zip(list).for_each(|(byte, other)| *byte |= other);
+        } else {
+            decode_gaps(list, bitmap);
+        }
+    }
+
+    fn find_row_list(&self, term: &[u8]) -> Option<&[u8]> {
+        let (mut start, mut end) = (0, self.terms.len());
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.terms.value(middle).cmp(term) {
+                Ordering::Less => start = middle + 1,
+                Ordering::Equal => return Some(self.row_lists.value(middle)),
+                Ordering::Greater => end = middle,
+            }
+        }
+        None
     }
 }
 
 impl Postings {
     pub(super) fn memory_bytes(&self) -> usize {
         let null_bytes = self.nulls.as_ref().map_or(0, |nulls| nulls.buffer().len());
-        null_bytes + self.terms.get_array_memory_size() + self.row_lists.get_array_memory_size()
+        null_bytes + self.blocks.iter().map(PostingsBlock::memory_bytes).sum::<usize>()
     }
 
     /// Returns the value of `matcher`, which tests this column's terms, for every row.
@@ -181,27 +270,10 @@ impl Postings {
 
     fn unite_terms(&self, terms: &[Vec<u8>]) -> BooleanBuffer {
         let mut bitmap = vec![0; self.row_count.div_ceil(8)];
-        for list in terms.iter().filter_map(|term| self.find_row_list(term)) {
-            if list.len() == bitmap.len() {
-                bitmap.iter_mut().zip(list).for_each(|(byte, other)| *byte |= other);
-            } else {
-                decode_gaps(list, &mut bitmap);
-            }
+        for block in &self.blocks {
+            terms.iter().for_each(|term| block.set_term_rows(term, &mut bitmap));
         }
         BooleanBuffer::new(bitmap.into(), 0, self.row_count)
-    }
-
-    fn find_row_list(&self, term: &[u8]) -> Option<&[u8]> {
-        let (mut start, mut end) = (0, self.terms.len());
-        while start < end {
-            let middle = start.midpoint(end);
-            match self.terms.value(middle).cmp(term) {
-                Ordering::Less => start = middle + 1,
-                Ordering::Equal => return Some(self.row_lists.value(middle)),
-                Ordering::Greater => end = middle,
-            }
-        }
-        None
     }
 }
 

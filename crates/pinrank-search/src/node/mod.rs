@@ -31,6 +31,7 @@ use self::segments::cache::SegmentCache;
 use self::segments::loader::SegmentLoader;
 use self::segments::patch_loader::PatchLoader;
 use self::segments::peer_copies::{self, PeerCopies};
+use self::segments::postings::PostingsLoader;
 use self::service::SearchService;
 use self::service::ownership::OwnershipTracker;
 use self::service::recovery::Recovery;
@@ -89,13 +90,14 @@ impl SearchNode {
         let service = SearchService {
             patch_loader: PatchLoader::new(tables.patch_files().clone(), segments.clone()),
             tables,
-            segments,
+            segments: segments.clone(),
             shard_maps: Default::default(),
             part_cache: Default::default(),
             live_masks: LiveMaskCache::new(live_mask_bytes),
             filter_masks: FilterMaskCache::new(
                 mask_budget_bytes - live_mask_bytes,
                 config.thread_count,
+                PostingsLoader::new(segments),
             ),
             filter_parser: Default::default(),
             encoding_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),

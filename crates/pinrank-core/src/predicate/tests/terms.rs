@@ -88,7 +88,12 @@ fn evaluate_on_postings(batch: &RecordBatch, predicate: &Predicate) -> BooleanBu
         let (values, mut builder) =
             (batch.column(column.column_index()), PostingsBuilder::new(column));
         builder.append_rows(&values.slice(0, 1001)).unwrap();
-        builder.append_rows(&values.slice(1001, ROW_COUNT - 1001)).unwrap();
+        // These blocks share bytes of a bitmap, and one has a single row.
+        builder.end_block();
+        builder.append_rows(&values.slice(1001, 1)).unwrap();
+        builder.end_block();
+        builder.append_rows(&values.slice(1002, 99)).unwrap();
+        builder.append_rows(&values.slice(1101, ROW_COUNT - 1101)).unwrap();
         Arc::new(builder.finish())
     };
     let postings = predicate.list_term_columns().into_iter().map(build_postings).collect();

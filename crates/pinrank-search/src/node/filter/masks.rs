@@ -19,6 +19,7 @@ use crate::node::admission::PartPermit;
 use crate::node::segments::cache::SEGMENT_IDLE_TIMEOUT;
 use crate::node::segments::loaded_segment::LoadedSegment;
 use crate::node::segments::part_segments::PartSegments;
+use crate::node::segments::postings::PostingsLoader;
 use crate::node::segments::rows::{SegmentRows, evaluate_chunk, gather_rows};
 
 /// An evaluation of at most this many rows starts without a thread switch.
@@ -39,6 +40,7 @@ pub(crate) struct FilterMaskCache {
     /// Each predicate with a filter that it is part of. The cache admits by frequency of use.
     frequent_filters: Cache<Predicate, Arc<ParsedFilter>, RandomState>,
     pub queue: FilterQueue,
+    postings: PostingsLoader,
     thread_count: usize,
 }
 
@@ -55,13 +57,13 @@ pub(crate) struct MaskRequest<'a> {
 }
 
 impl FilterMaskCache {
-    pub fn new(capacity_bytes: usize, thread_count: usize) -> Self {
+    pub fn new(capacity_bytes: usize, thread_count: usize, postings: PostingsLoader) -> Self {
         let frequent_filters = Cache::builder()
             .max_capacity(MAX_FREQUENT_FILTER_COUNT)
             .time_to_idle(SEGMENT_IDLE_TIMEOUT)
             .build_with_hasher(RandomState::default());
         let (slots, queue) = (FilterSlotCache::new(capacity_bytes), FilterQueue::new(thread_count));
-        Self { slots, frequent_filters, queue, thread_count }
+        Self { slots, frequent_filters, queue, postings, thread_count }
     }
 
     /// Returns the rows that satisfy the predicate under their patches, for the segments of `loaded`
@@ -188,7 +190,7 @@ impl FilterMaskCache {
     ) -> Result<Arc<RowMask>> {
         metrics::FILTER_EVALUATIONS.inc();
         let (segment, predicate) = (segment.clone(), request.predicate.clone());
-        let indexed = segment.attach_postings(&predicate).await?;
+        let indexed = self.postings.attach_postings(&segment, &predicate).await?;
         segment.usage.filter_columns.lock().extend(indexed.columns());
         if let SegmentRows::File(rows) = segment.get_rows() {
             rows.load_filter_columns(indexed.columns()).await?;

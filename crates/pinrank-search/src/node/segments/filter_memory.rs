@@ -13,10 +13,13 @@ use crate::protocol::capacity::FILTER_BYTES_PER_ROW;
 
 /// The widest code of a value.
 const MAX_CODE_BYTES: usize = 8;
-/// New codes may exceed the budget by this part of it, until older ones are evicted.
-const ENCODING_BUDGET_DIVISOR: usize = 8;
+/// New codes may exceed the budget by this part of it, until older ones are evicted. The builders of
+/// postings have as much.
+pub(super) const ENCODING_BUDGET_DIVISOR: usize = 8;
 /// The general evaluator's columns and results are evicted like codes that were unused this long.
 const EVALUATOR_IDLE_TIME: Duration = Duration::from_secs(5);
+/// New postings leave this part of the budget free, so that the next write does not evict them.
+const POSTINGS_HEADROOM_DIVISOR: usize = 20;
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Memory for codes that are being created.
@@ -31,7 +34,53 @@ impl Drop for EncodingReservation<'_> {
     }
 }
 
+/// Memory for the blocks of postings that are being built. Only rows that can move to files yield to it.
+pub(crate) struct PostingsReservation {
+    cache: Arc<SegmentCache>,
+    byte_count: usize,
+}
+
+impl PostingsReservation {
+    /// Returns whether it now holds at least `byte_count`.
+    pub fn try_grow_to(&mut self, byte_count: usize) -> bool {
+        let Some(added_bytes @ 1..) = byte_count.checked_sub(self.byte_count) else { return true };
+        let (mut state, budget_bytes) = (self.cache.state.lock(), self.cache.budget_bytes);
+        let total_bytes = state.unmovable_bytes + state.postings_bytes + added_bytes;
+        let is_fitting = total_bytes <= budget_bytes - budget_bytes / POSTINGS_HEADROOM_DIVISOR;
+        if is_fitting {
+            state.postings_bytes += added_bytes;
+            self.byte_count = byte_count;
+        }
+        is_fitting
+    }
+
+    /// Records that a segment now has the postings.
+    pub fn keep_bytes(self) {
+        self.cache.state.lock().unmovable_bytes += self.byte_count;
+    }
+}
+
+impl Drop for PostingsReservation {
+    fn drop(&mut self) {
+        self.cache.state.lock().postings_bytes -= self.byte_count;
+    }
+}
+
 impl SegmentCache {
+    pub fn create_postings_reservation(self: &Arc<Self>) -> PostingsReservation {
+        PostingsReservation { cache: self.clone(), byte_count: 0 }
+    }
+
+    /// Updates `CacheState::unmovable_bytes`.
+    pub fn measure_unmovable_bytes(&self) {
+        let mut state = self.state.lock();
+        let measure_entry = |entry: &Entry| match entry.get_loaded() {
+            Some(segment) if state.stores_rows => segment.count_resident_bytes(),
+            _ => entry.count_memory_bytes(),
+        };
+        state.unmovable_bytes = state.entries.values().map(measure_entry).sum();
+    }
+
     /// Waits until other encodings leave room for the codes of `count_values()` values, a number that
     /// those encodings can lower. Returns `None` if they may not fit beside the scan structures.
     pub async fn reserve_codes(

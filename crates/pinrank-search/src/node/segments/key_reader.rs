@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use arrow::datatypes::Schema;
+use pinrank_client::measure_array;
 use pinrank_core::{ColumnKeys, FileId, KeyLease, Result, TableSchema};
 use pinrank_table::{PatchList, apply_patches, get_patch_column};
 use roaring::RoaringBitmap;
@@ -16,6 +17,10 @@ use super::rows::{SegmentRows, gather_rows};
 use crate::metrics;
 
 const MAX_BATCH_ROW_COUNT: usize = 32 << 10;
+/// A batch of a column in memory has about this size, like that of a file.
+const MEAN_BATCH_BYTES: usize = 4 << 20;
+/// A column with a larger batch, which adjacent large values cause, gets no keys.
+const MAX_BATCH_BYTES: usize = 32 << 20;
 /// A column whose dictionary values take more memory than this in one segment gets no keys.
 const MAX_LEASE_BYTES: usize = 2 << 20;
 
@@ -99,15 +104,21 @@ impl KeyReader<'_> {
         mut positions: impl Iterator<Item = u32>,
         source: ValueSource,
     ) -> Result<Vec<Option<KeyBatches>>> {
-        let batch_bits = self.count_batch_rows().ilog2();
+        let batch_bits = self.count_batch_rows(columns).ilog2();
         let create_batches = |_| Some(KeyBatches { batches: Vec::new(), batch_bits, lease: None });
         let mut results = Vec::from_iter(columns.iter().map(create_batches));
         loop {
+            let rows = positions.by_ref().take(1 << batch_bits);
+            let rows = Vec::from_iter(rows.map(|position| (0, position as usize)));
+            for (column, result) in columns.iter().zip(&mut results) {
+                result.take_if(|_| {
+                    matches!(source, ValueSource::Any)
+                        && self.is_oversized(&rows, column.column.column_index())
+                });
+            }
             let pending = columns.iter().zip(&mut results).filter(|(_, result)| result.is_some());
             let pending = Vec::from_iter(pending);
-            let rows = positions.by_ref().take(usize::from(!pending.is_empty()) << batch_bits);
-            let rows = Vec::from_iter(rows.map(|position| (0, position as usize)));
-            if rows.is_empty() {
+            if rows.is_empty() || pending.is_empty() {
                 return Ok(results);
             }
             metrics::ENCODED_VALUES.inc_by((rows.len() * pending.len()) as u64);
@@ -157,12 +168,32 @@ impl KeyReader<'_> {
         )
     }
 
-    /// Large rows of a file are read in smaller batches.
-    fn count_batch_rows(&self) -> usize {
+    /// Large rows are read in smaller batches.
+    fn count_batch_rows(&self, columns: &[&FilterColumn]) -> usize {
+        let row_count = match self.segment.get_rows() {
+            SegmentRows::Memory(arrays) => {
+                let arrays =
+                    columns.iter().filter_map(|item| arrays.get(item.column.column_index()));
+                let byte_count: usize = arrays.map(|array| array.get_array_memory_size()).sum();
+                MEAN_BATCH_BYTES * self.segment.row_count() / byte_count.max(1)
+            }
+            SegmentRows::File(rows) => rows.file.count_chunk_rows(&[]),
+        };
+        row_count.clamp(1, MAX_BATCH_ROW_COUNT)
+    }
+
+    /// Returns whether the stored values of `column` in `rows` may exceed [`MAX_BATCH_BYTES`].
+    fn is_oversized(&self, rows: &[(usize, usize)], column: usize) -> bool {
+        let positions = rows.iter().map(|&(_, position)| position);
+        let exceeds_limit = |byte_count: usize| byte_count > MAX_BATCH_BYTES;
         match self.segment.get_rows() {
-            SegmentRows::Memory(_) => MAX_BATCH_ROW_COUNT,
-            SegmentRows::File(rows) => {
-                rows.file.count_chunk_rows(&[]).clamp(1, MAX_BATCH_ROW_COUNT)
+            SegmentRows::Memory(arrays) => arrays.get(column).is_some_and(|array| {
+                exceeds_limit(array.get_array_memory_size())
+                    && exceeds_limit(positions.map(|row| measure_array(array, row..row + 1)).sum())
+            }),
+            SegmentRows::File(stored) => {
+                stored.file.column_sizes().get(column).is_some_and(|&size| exceeds_limit(size))
+                    && exceeds_limit(positions.map(|row| stored.file.measure_record(row)).sum())
             }
         }
     }

@@ -15,6 +15,7 @@ use super::bounded_gather::measure_largest_value;
 use super::column_index::{ColumnIndex, find_vectors};
 use super::filter_columns::FilterColumns;
 use super::patches::SegmentPatches;
+use super::postings::RejectedPostings;
 use super::rows::{FileRows, SegmentRows};
 use crate::node::files::index_file::{read_index_file, write_index_file};
 use crate::node::files::local_files::SegmentFiles;
@@ -48,6 +49,8 @@ pub(crate) struct LoadedSegment {
     pub last_live_mask: Mutex<Option<LiveMask>>,
     /// What filters have computed from the rows.
     pub filter_cache: EvaluationCache,
+    /// It is locked while postings are built.
+    pub rejected_postings: Arc<tokio::sync::Mutex<RejectedPostings>>,
     /// One for each vector column in which a row has a vector, and so at least one. Older versions still
     /// search a dropped column.
     pub indexes: Vec<ColumnIndex>,
@@ -130,6 +133,7 @@ impl LoadedSegment {
             usage,
             last_live_mask: Mutex::default(),
             filter_cache: EvaluationCache::default(),
+            rejected_postings: Arc::default(),
             indexes,
             is_optimizing: watch::Sender::new(false),
             schema,

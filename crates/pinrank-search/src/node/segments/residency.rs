@@ -157,6 +157,7 @@ impl SegmentCache {
             self.move_excess_to_files().await;
         }
         self.evict_filter_data().await;
+        self.measure_unmovable_bytes();
         let mut state = self.state.lock();
         state.headroom_bytes =
             self.compute_memory_limit(&state).saturating_sub(state.count_memory_bytes());

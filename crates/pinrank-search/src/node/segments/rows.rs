@@ -209,7 +209,7 @@ impl LoadedSegment {
     }
 
     /// Returns the rows that satisfy `predicate` without patches, in steps as
-    /// [`Predicate::evaluate_in_steps`] does. `indexed` is its [`Self::attach_postings`].
+    /// [`Predicate::evaluate_in_steps`] does. `indexed` is `predicate` with its postings.
     pub async fn evaluate_filter(
         &self,
         predicate: &Predicate,

@@ -85,6 +85,10 @@ pub(crate) struct CacheState {
     pub loading_bytes: usize,
     /// An upper bound on the filter codes that are being created.
     pub encoding_bytes: usize,
+    /// The blocks of the postings that are being built.
+    pub postings_bytes: usize,
+    /// The memory that moves of rows cannot free, when it was last measured, and the postings since.
+    pub unmovable_bytes: usize,
     /// How much patch values may grow before the segments must be measured again.
     pub headroom_bytes: usize,
     /// Whether `owned` has been set since the node started.
