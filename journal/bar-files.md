@@ -69,7 +69,7 @@ The earlier build did not finish the run with 20 million within the 105 s that i
 With separate roles and 20 million bars, a new coordinator's first upsert took 48 ms against 30 for later ones, and a page of 50,000 took 26 ms.
 
 The first attempt at 200 million failed: three clients added 180 million in 111 s, but compaction had not caught up 160 s later. Its steps took 1.4 s
-throughout. Meanwhile the backlog is in the snapshot: the coordinator had 4 GB and the search node 1.4 GB. Nothing slows a bulk takedown, because a takedown must not wait.
+throughout. Meanwhile the backlog is in the snapshot: the coordinator had 4 GB and the search node 1.4 GB. Nothing slowed a bulk takedown then; [now it waits](bugs/backlog-of-bars.md).
 
 With `compact` after each 4 million, `pinrank-bench table-size` added 200 million in 1,115 s on 4 busy cores, with a peak of 3.8 GB. It wrote 98 GB, and 9 GB remained, history included.
 An upsert of 1,000 IDs then took 22 ms of CPU and a takedown 5.5 ms, as with 4 million bars.

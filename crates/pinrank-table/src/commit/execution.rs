@@ -17,7 +17,7 @@ use super::change::Change;
 use super::idempotency::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::idempotency::request_log::{RequestState, mark_outcome_unknown};
 use super::queue::Outcome;
-use super::request::{WriteClass, WriteRequest};
+use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::write_lock::Permit;
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
@@ -146,6 +146,11 @@ impl TableWriter {
         record_note(request.mutation.describe_rows());
         if let Some(fence) = Fence::for_request(self, request) {
             fence.check_earlier_refusals(self).await?;
+        }
+        if let Mutation::TakeDown { ids, .. } | Mutation::LiftTakedown { ids } = &*request.mutation
+            && ids.len() > MAX_SMALL_WRITE_IDS
+        {
+            measure_phase("bars", Box::pin(self.wait_for_bar_compaction(request.table_id))).await?;
         }
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =

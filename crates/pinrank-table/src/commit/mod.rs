@@ -40,7 +40,7 @@ pub(crate) use idempotency::fingerprint_keys::list_fingerprint_key_files;
 pub(crate) use idempotency::request_log::mark_outcome_unknown;
 pub(crate) use maintenance::log_failure;
 pub use preload::{PatchedTable, Preloader, Readiness};
-pub(crate) use request::{COMPACTION_OPERATION, LIFTING_OPERATION, Mutation};
+pub(crate) use request::{COMPACTION_OPERATION, LIFTING_OPERATION, MAX_SMALL_WRITE_IDS, Mutation};
 pub use rewrite::row_source::{LocalRowSource, RowAddress, RowCondition, RowSource};
 pub(crate) use rewrite::slice_reader::SliceReader;
 pub use writer::{TableWriter, WriterContext};

@@ -20,7 +20,7 @@ use crate::ingest::{StagedSegment, StagedValues};
 use crate::lost_rows::RowDiscard;
 
 /// A write of at most this many IDs takes about a millisecond of CPU time.
-pub(super) const MAX_SMALL_WRITE_IDS: usize = 1024;
+pub(crate) const MAX_SMALL_WRITE_IDS: usize = 1024;
 
 /// The format levels that hash a create or a change of the columns differently.
 pub(super) const FINGERPRINT_LEVELS: [FormatLevel; 2] =

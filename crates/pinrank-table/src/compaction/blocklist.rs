@@ -1,12 +1,14 @@
 //! Moves the recent changes of a table's bars out of its snapshots, and keeps their files in shape.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pinrank_catalog::FormatLevel;
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{Error, FileRef, Result, TableId};
+use tokio::time::timeout;
 
 use crate::blocklist::LevelLimits;
-use crate::commit::{Mutation, WriteFiles};
+use crate::commit::{MAX_SMALL_WRITE_IDS, Mutation, WriteFiles};
 use crate::{Blocklist, BlocklistEdit, Snapshot, TableSelector, TableWriter, Tables};
 
 const CHANGE_LIMIT: u64 = 256;
@@ -18,8 +20,42 @@ const LEGACY_BYTES_PER_ID: u64 = 1 << 10;
 const MAX_MOVED_ID_COUNT: usize = 4 << 20;
 /// Continuous takedowns must not keep the caller from its other work.
 const MAX_STEP_COUNT: usize = 16;
+/// Every coordinator and search node holds the changes that are not in files.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// How long a bulk takedown waits for one step of the compaction.
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl TableWriter {
+    /// Waits while the changes of a table's bars exceed [`MAX_BACKLOG_BYTES`]. Only a bulk change waits,
+    /// and it must hold no permit, because the compaction needs one.
+    pub(crate) async fn wait_for_bar_compaction(&self, table_id: TableId) -> Result<()> {
+        let tables = &self.context.tables;
+        let mut heads = tables.subscribe(table_id).await?;
+        loop {
+            let blocklist = heads.borrow().blocklist.clone();
+            let byte_count: usize =
+                blocklist.changes.iter().map(|change| change.ids.count_bytes()).sum();
+            if byte_count <= MAX_BACKLOG_BYTES || !needs_compaction(tables, &blocklist) {
+                return Ok(());
+            }
+            let step = heads.wait_for(|head| {
+                !head.blocklist.list_files().eq(blocklist.list_files())
+                    || head.blocklist.changes.len() < blocklist.changes.len()
+            });
+            match timeout(STEP_TIMEOUT, step).await {
+                Ok(Ok(_)) => {}
+                // The table was dropped, which its write finds out.
+                Ok(Err(_)) => return Ok(()),
+                Err(_) => {
+                    return Err(Error::overloaded(format!(
+                        "{byte_count} bytes of taken-down IDs have waited {STEP_TIMEOUT:?} for their \
+                         compaction; repeat the call, or send at most {MAX_SMALL_WRITE_IDS} IDs in each"
+                    )));
+                }
+            }
+        }
+    }
+
     /// Compacts the bars of `table` if that is due. Each step is a commit.
     pub(super) async fn compact_blocklist(
         &self,

@@ -2,7 +2,9 @@
 
 use futures::{SinkExt, StreamExt};
 use pinrank_core::{ErrorCode, RowId};
-use pinrank_table::{BlocklistRecord, DroppedBlocklist};
+use pinrank_table::{
+    BlocklistChange, BlocklistEdit, BlocklistEntry, BlocklistRecord, DroppedBlocklist, LogEntry,
+};
 
 use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
@@ -224,4 +226,24 @@ async fn a_dry_run_with_base_version_reveals_no_value_of_a_barred_row() {
     assert_eq!(count_rows(Some("label = 7")).await, Ok(0));
     assert_eq!(count_rows(Some("label = 8")).await, Ok(0));
     assert_eq!(count_rows(None).await, Err(ErrorCode::Conflict));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_bulk_takedowns_wait_for_a_backlog_of_bars() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    // The changes repeat their IDs, so that they have 65 MiB but are compacted quickly.
+    let (mut entry, head) = (LogEntry::new("take_down"), cluster.get_head().await);
+    let bar = BlocklistEntry { version: head.id.version + 1, reason: String::new() };
+    let change = BlocklistChange { ids: (1 << 17..1 << 18).collect(), entry: Some(bar) };
+    entry.blocklist_edits = vec![BlocklistEdit::Append(change.into()); 65];
+    cluster.commit_entry(&head, entry).await;
+    assert_eq!(node.commit(Write::TakeDown(vec![0])).await.row_count, 1);
+
+    let write = Write::TakeDown((1..2000).collect());
+    let error = node.send_command(create_command(None), &write).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    let (acknowledgment, compaction) =
+        tokio::join!(node.commit(write), node.writer.compact(TABLE, false));
+    compaction.unwrap();
+    assert_eq!(acknowledgment.row_count, 2);
 }
