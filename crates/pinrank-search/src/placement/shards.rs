@@ -4,12 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use pinrank_core::{FileId, SnapshotId};
 use pinrank_table::{SegmentRef, ShardId, Snapshot};
 use twox_hash::XxHash3_64;
 
 const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each searched version has a map, which takes about 100 kB for a large table.
+const MAX_CACHE_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 64 << 20 };
+/// A shard with the header of its list.
+const SHARD_BYTES: usize = size_of::<Shard>() + 32;
 
 /// Some segments of one snapshot that are in one shard.
 #[derive(Clone)]
@@ -81,7 +86,18 @@ pub(crate) struct ShardMapCache(Cache<SnapshotId, Arc<ShardMap>>);
 
 impl Default for ShardMapCache {
     fn default() -> Self {
-        Self(Cache::builder().time_to_idle(SNAPSHOT_IDLE_TIMEOUT).build())
+        let count_bytes = |_: &SnapshotId, map: &Arc<ShardMap>| {
+            let sizes =
+                map.shards.iter().map(|shard| SHARD_BYTES + size_of_val(&*shard.segment_indexes));
+            (size_of::<ShardMap>() + sizes.sum::<usize>()) as u32
+        };
+        let builder = Cache::builder().max_capacity(MAX_CACHE_BYTES).weigher(count_bytes);
+        Self(
+            builder
+                .eviction_policy(EvictionPolicy::lru())
+                .time_to_idle(SNAPSHOT_IDLE_TIMEOUT)
+                .build(),
+        )
     }
 }
 
@@ -92,5 +108,25 @@ impl ShardMapCache {
             let indexes = snapshot.segments.iter().positions(|entry| entry.count_live_rows() > 0);
             Arc::new(ShardMap::new(snapshot, indexes.map(|index| index as u32)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::cluster::TestCluster;
+    use crate::testing::table::TestTable;
+
+    #[tokio::test]
+    async fn maps_of_many_versions_stay_within_the_cache() {
+        let table = TestTable::create_random(&TestCluster::start().await, &[1; 8]).await;
+        let (cache, mut snapshot) = (ShardMapCache::default(), Snapshot::clone(&table.snapshot));
+        for version in 0..10_000 {
+            snapshot.id.version = version;
+            cache.get_shards(&snapshot);
+        }
+        cache.0.run_pending_tasks();
+        let shard_count: usize = cache.0.iter().map(|(_, map)| map.shards.len()).sum();
+        assert!(shard_count * SHARD_BYTES <= MAX_CACHE_BYTES as usize, "{shard_count}");
     }
 }
