@@ -47,7 +47,7 @@ pub enum Consumer {
     Conversions,
     /// The large steps that index or merge the histories of tables.
     HistorySteps,
-    /// The pages of histories and change feeds that are being read.
+    /// The pages of histories and change feeds, and the long lists of versions, that are being read.
     HistoryPages,
 }
 

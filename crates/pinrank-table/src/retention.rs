@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use pinrank_catalog::{ClusterClock, KeyValue};
 use pinrank_core::api::{RestoreInfo, Retention, VersionInfo};
+use pinrank_core::memory_pool::{Consumer, MemoryPool};
 use pinrank_core::{Error, Result, SnapshotId, TableId};
 
 use crate::keys::{TableKeys, parse_key_suffix};
@@ -17,6 +18,10 @@ pub(crate) fn validate_retention(retention: Retention) -> Result<()> {
     }
     Ok(())
 }
+
+/// A version in a list that doubles, and its JSON.
+const LISTED_VERSION_BYTES: usize = 512;
+const MAX_UNRESERVED_BYTES: usize = 1 << 20;
 
 impl Tables {
     /// Returns the retention rule of a table.
@@ -65,6 +70,12 @@ impl Tables {
             .try_collect()
             .await?;
         let logged_versions = view.collector.base_version + 1..=view.head_version;
+        let byte_count = logged_versions.clone().count() * LISTED_VERSION_BYTES;
+        let mut _memory = None;
+        if byte_count > MAX_UNRESERVED_BYTES {
+            let pool = MemoryPool::get_global();
+            _memory = Some(pool.reserve_bytes(Consumer::HistoryPages, byte_count).await);
+        }
         let mut records = log.read_records(logged_versions, Some(view.revision));
         while let Some(record) = records.try_next().await? {
             versions.push(describe_version(record.id, &record.summary));

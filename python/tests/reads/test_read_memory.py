@@ -110,6 +110,7 @@ def test_lookup_reserves_the_size_of_its_row(cluster, client, column):
     value = bytes(50 << 20)
     create_table(client, "photos", create_rows([0], QUERIES[:1], **{column: [value]}))
     with stall_streams(cluster, cluster.token, 3, ids=[0], columns=[column]) as streams:
+        assert len(streams) == 3
         assert read_request_memory(cluster, "bulk_reads") >= 3 * len(value)
         assert streams[0].read_all()[column][0].as_py() == value
 
@@ -123,6 +124,7 @@ def test_unread_downloads_leave_memory_for_small_searches(cluster, client):
             connection.request("GET", "/v1/tables/photos/rows/0/blobs/image", headers=headers)
             response = stack.enter_context(connection.getresponse())
             if response.status != 200:
+                assert json.load(response)["code"] == "OVERLOADED"
                 break
         # No request is refused if the first ones have stalled for long enough to be evicted.
         assert read_request_memory(cluster, "bulk_reads") >= 0.99 * TOKEN_SHARE_BYTES
@@ -140,6 +142,7 @@ def test_ended_streams_free_their_memory_without_being_read(cluster, client, lar
     request = {"scan": True, "columns": ["image"]}
     timeout_ms = 10_000 if code == "DEADLINE_EXCEEDED" else None
     with stall_streams(cluster, token["token"], 8, **request, timeout_ms=timeout_ms) as streams:
+        assert len(streams) == 8
         assert read_request_memory(cluster, "bulk_reads") >= len(streams) * (32 << 20)
         if code == "UNAUTHENTICATED":
             client.revoke_token(token["token_id"])
@@ -226,6 +229,8 @@ def test_stalled_streams_leave_memory_to_other_clients(cluster, client, large_ph
     token = cluster.token if shares_token else client.create_token("read")["token"]
     with stall_streams(cluster, cluster.token, 50, **request) as streams:
         assert read_request_memory(cluster, "bulk_reads") >= 0.9 * TOKEN_SHARE_BYTES
+        assert shares_token or count_admitted_streams(cluster, token, 1, **request) == 1
+        # That is half of the streams that fit in a token's share.
         wait_until(lambda: count_admitted_streams(cluster, token, 12, **request) == 12)
         row_count = 0
         with suppress(pa.ArrowException):
@@ -235,6 +240,21 @@ def test_stalled_streams_leave_memory_to_other_clients(cluster, client, large_ph
     reader = StockClient(cluster.urls[0], token)
     rows = reader.read_rows(table="photos", **request, version=1, offset=row_count)
     assert row_count + len(rows) == len(large_photos)
+
+
+def test_streams_beyond_the_share_of_a_token_are_refused_or_evicted(cluster, client, large_photos):
+    """Which of the two depends on whether the first streams have stalled for 5 s."""
+    create_table(client, "photos", large_photos)
+    with stall_streams(cluster, cluster.token, 50, scan=True, columns=["image"]) as streams:
+        complete_count = 0
+        for stream in streams:
+            try:
+                assert sum(chunk.data.num_rows for chunk in stream) == len(large_photos)
+                complete_count += 1
+            except pa.ArrowException as error:
+                if "OVERLOADED" not in str(error):
+                    raise
+    assert 12 <= complete_count <= TOKEN_SHARE_BYTES // (32 << 20)
 
 
 def test_unfinished_request_bodies_count_toward_the_budget(cluster, client):

@@ -11,10 +11,14 @@ use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector, TableSelector};
 
 use super::json_rows::{reserve_parsed_rows, write_json_rows};
 use super::read::create_selector;
-use super::{Coordinator, metrics};
+use super::{Coordinator, Reservation, metrics};
 use crate::status;
 
 const DEFAULT_LEASE_TTL_SECONDS: u64 = 60;
+/// A result up to this size is never refused.
+const MAX_UNRESERVED_OUTPUT_BYTES: usize = 64 << 10;
+/// The JSON of a result, and the transport's copy.
+const OUTPUT_COPY_COUNT: usize = 2;
 /// The actions that only make one commit, whose evidence the writer stores.
 const COMMIT_ACTION_NAMES: [&str; 10] = [
     Delete::NAME,
@@ -30,13 +34,15 @@ const COMMIT_ACTION_NAMES: [&str; 10] = [
 ];
 
 impl Coordinator {
-    /// Runs action `name` if the token in the header value `authorization` allows it.
+    /// Runs action `name` if the token in the header value `authorization` allows it. The caller keeps
+    /// `reservation` until it has sent the result.
     pub async fn run_action(
         &self,
         authorization: Option<&[u8]>,
         name: &str,
         body: &[u8],
         id_syntax: IdSyntax,
+        reservation: &Reservation,
     ) -> Result<Vec<u8>> {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
@@ -85,7 +91,7 @@ impl Coordinator {
                         if is_state_change::<$action>() && !COMMIT_ACTION_NAMES.contains(&name) {
                             tables.catalog().wait_for_evidence().await;
                         }
-                        serde_json::to_vec(&output).map_err(Error::internal)
+                        encode_output::<$action>(&output, reservation)
                     })*
                     _ => Err(Error::invalid_argument(format!("action '{name:.100}' does not exist"))),
                 }
@@ -294,6 +300,20 @@ fn is_state_change<A: Action>() -> bool {
     A::RETRY_SAFETY != RetrySafety::Idempotent
         || [FinalizeUpgrade::NAME, RevokeToken::NAME, PinSnapshot::NAME, ReleaseLease::NAME]
             .contains(&A::NAME)
+}
+
+/// Returns the JSON of `output`, which `reservation` then covers. Without the memory, only an action
+/// that has changed something, and the status, are answered.
+fn encode_output<A: Action>(output: &A::Output, reservation: &Reservation) -> Result<Vec<u8>> {
+    let json = serde_json::to_vec(output).map_err(Error::internal)?;
+    if json.len() > MAX_UNRESERVED_OUTPUT_BYTES
+        && let Err(error) = reservation.grow_to(OUTPUT_COPY_COUNT * json.len())
+        && !is_state_change::<A>()
+        && A::NAME != GetClusterStatus::NAME
+    {
+        return Err(error);
+    }
+    Ok(json)
 }
 
 fn describe_column(field: &Field) -> ColumnDefinition {

@@ -12,6 +12,9 @@ use pinrank_table::{
 
 use super::Coordinator;
 
+/// Bounds the records that a page holds beside its own.
+const LOOKUP_ID_COUNT: usize = 1 << 16;
+
 impl Coordinator {
     /// Registers what a fetch worker serves of the write path.
     pub fn add_worker_routes(&self, router: &mut pinrank_rpc::Router) {
@@ -79,13 +82,19 @@ async fn select_page(
                 }
             };
             let ids = run_blocking(move || Ok(ids.convert_to(id_type)?.sort_unique())).await?;
-            let records = blocklist.find_records(ids).await?;
-            run_blocking(move || {
-                let id_count = records.len() as u64;
-                let records = records.into_iter().filter(|record| range.contains(record));
-                Ok((id_count, records.sorted().collect()))
-            })
-            .await?
+            let (mut id_count, mut page) = (0, Vec::new());
+            for ids in Vec::from_iter(ids.chunks(LOOKUP_ID_COUNT)) {
+                let (records, range) = (blocklist.find_records(ids).await?, range.clone());
+                id_count += records.len() as u64;
+                page = run_blocking(move || {
+                    page.extend(records.into_iter().filter(|record| range.contains(record)));
+                    page.sort();
+                    page.truncate(MAX_LISTED_IDS + 1);
+                    Ok(page)
+                })
+                .await?;
+            }
+            (id_count, page)
         }
     };
     if action.page_token.is_none() && records.len() <= MAX_LISTED_IDS {

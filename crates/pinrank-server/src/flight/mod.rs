@@ -146,11 +146,12 @@ async fn run_unary_call(
     let (mut parts, body) = request.into_parts();
     let reservation = coordinator.reserve_memory(caller.token_id, 0)?;
     let body = receive_body(body, MAX_MESSAGE_BYTES, &reservation).await?;
-    let reply_repeats_request = parts.uri.path().ends_with("/GetFlightInfo");
+    let covers_reply =
+        ["/GetFlightInfo", "/DoAction"].iter().any(|method| parts.uri.path().ends_with(method));
     parts.extensions.insert(caller);
     parts.extensions.insert(reservation.clone());
     let response = next.run(Request::from_parts(parts, body)).await;
-    if !reply_repeats_request {
+    if !covers_reply {
         return Ok(response);
     }
     let charge_frame =

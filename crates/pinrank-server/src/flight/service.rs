@@ -78,8 +78,11 @@ impl FlightService for Service {
             self.coordinator.confirm_token(caller).await?;
             let Action { r#type: name, body } = call.get_ref();
             let header = get_authorization(&call);
-            let output =
-                self.coordinator.run_action(header, name, body, IdSyntax::AnyInteger).await?;
+            let reservation = call.extensions().get().expect("guard_call inserts it");
+            let output = self
+                .coordinator
+                .run_action(header, name, body, IdSyntax::AnyInteger, reservation)
+                .await?;
             Ok(stream::iter([Ok(arrow_flight::Result::new(escape_string_ids(output)))]).boxed())
         })
         .await

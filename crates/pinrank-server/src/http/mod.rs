@@ -32,7 +32,8 @@ use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
 use crate::context::NodeContext;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Reservation};
+use crate::reply::attach_guard;
 use crate::request_body::receive_body;
 use crate::status::NodeMonitor;
 
@@ -107,6 +108,7 @@ async fn require_token(
     let reservation = api.coordinator.reserve_memory(caller.token_id, 0)?;
     let body = receive_body(body, MAX_REQUEST_BYTES, &reservation).await?;
     parts.extensions.insert(caller);
+    parts.extensions.insert(reservation.clone());
     Ok(next.run(Request::from_parts(parts, body)).await)
 }
 
@@ -117,13 +119,16 @@ fn get_authorization(headers: &HeaderMap) -> Option<&[u8]> {
 async fn run_action(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Extension(reservation): Extension<Reservation>,
     Path(action): Path<String>,
     headers: HeaderMap,
     body: Bytes,
 ) -> HttpResult<impl IntoResponse> {
     api.coordinator.confirm_token(&caller).await?;
     let header = get_authorization(&headers);
-    let output = api.coordinator.run_action(header, &action, &body, IdSyntax::SafeInteger).await?;
+    let output =
+        api.coordinator.run_action(header, &action, &body, IdSyntax::SafeInteger, &reservation);
+    let output = attach_guard(output.await?.into(), reservation);
     Ok(([(CONTENT_TYPE, JSON_TYPE)], output))
 }
 

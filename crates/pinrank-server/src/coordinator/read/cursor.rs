@@ -185,13 +185,7 @@ impl Cursor {
             reservation.grow_to(cursor_bytes)?;
             (vec![rows.row_count], RowOrder::Aggregated(rows))
         } else if request.query_count().is_some() {
-            // The estimate did not know the table, and so assumed integer IDs.
-            if ranked_row_bytes > RANKED_ROW_BYTES {
-                cursor_bytes +=
-                    count_resident_rows(&request) * (ranked_row_bytes - RANKED_ROW_BYTES);
-                reservation.grow_to(cursor_bytes)?;
-            }
-            let mut ranking_bytes = count_resident_rows(&request) * ranked_row_bytes;
+            let other_bytes = cursor_bytes - count_resident_rows(&request) * RANKED_ROW_BYTES;
             let is_large = || request.max_row_count() > get_max_step_row_count(&snapshot);
             if request.k.is_none()
                 || request.min_score.is_some() && first_ranking.is_none() && is_large()
@@ -201,16 +195,15 @@ impl Cursor {
                 let reserve_memory = move |byte_count| step_memory.grow_to(byte_count);
                 let ranking = search.rank_in_steps(rank_request, request.k, reserve_memory);
                 let ranking = observe_phase("rank", Box::pin(ranking)).await?;
-                cursor_bytes += ranking.count_bytes().saturating_sub(ranking_bytes);
-                ranking_bytes = ranking_bytes.max(ranking.count_bytes());
-                reservation.grow_to(cursor_bytes)?;
+                cursor_bytes = other_bytes + ranking.count_bytes();
                 (request.k, first_ranking) = (request.k.or(Some(MAX_K)), Some(ranking));
+            } else {
+                // The estimate did not know the table, and so assumed integer IDs.
+                cursor_bytes = other_bytes + count_resident_rows(&request) * ranked_row_bytes;
             }
-            let memory = RankingMemory {
-                reservation: reservation.clone(),
-                other_bytes: cursor_bytes - ranking_bytes,
-                row_count: count_resident_rows(&request),
-            };
+            reservation.grow_to(cursor_bytes)?;
+            let row_count = count_resident_rows(&request);
+            let memory = RankingMemory { reservation: reservation.clone(), other_bytes, row_count };
             let (search, snapshot, columns) = (search.clone(), snapshot.clone(), &columns[1..]);
             let rows =
                 RankedRows::open(search, snapshot, request, columns, first_ranking, memory).await?;

@@ -116,7 +116,11 @@ impl Model {
         let token = get_secret().create_token(Role::Admin, TokenId::generate());
         let (header, body) = (format!("Bearer {token}"), body.to_string());
         let (header, syntax) = (Some(header.as_bytes()), IdSyntax::AnyInteger);
-        self.coordinator.run_action(header, name, body.as_bytes(), syntax).await.unwrap();
+        let reservation = self.coordinator.reserve_memory(TokenId::generate(), 0).unwrap();
+        self.coordinator
+            .run_action(header, name, body.as_bytes(), syntax, &reservation)
+            .await
+            .unwrap();
     }
 
     async fn delete_rows(&mut self, ids: &[i64]) {
