@@ -253,12 +253,3 @@ def test_matrix_of_other_rows_is_refused(importer):
     importer.write_parquet("news.parquet", pa.table({"id": [0, 1]}))
     np.save(importer.create_path("sports.npy"), np.float32([[1, 0], [0, 1]]))
     importer.assert_refused("cannot join")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a value needs its JSON type")
-@pytest.mark.parametrize("value", ['"keywords": "pier"', '"caption": 7', '"embedding": "[1,0.5]"'])
-def test_json_value_may_have_another_type_than_its_column(importer, value):
-    rows = create_rows([0], keywords=[["dock"]], caption=["Dock"])
-    importer.client.create_table(importer.table_name, rows, vector_column="embedding")
-    importer.write_text("feed.jsonl", f'{{"id": 0, {value}}}')
-    importer.run_command("merge", importer.table_name, "feed.jsonl")

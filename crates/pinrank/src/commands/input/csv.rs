@@ -225,7 +225,7 @@ pub(super) fn read_batches(
     options: TextOptions,
 ) -> Result<Batches> {
     let mut reader = RecordReader::open(bytes, Some(range), options);
-    Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
+    Ok(decode_rows(reader.bytes.clone(), fields.clone(), None, move || {
         reader.read_record(|Record { offset, cells, is_quoted }| {
             let cells = izip!(&fields, cells, is_quoted).map(|(field, cell, is_quoted)| {
                 let is_text = is_text_type(field.data_type());

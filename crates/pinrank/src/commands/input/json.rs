@@ -13,6 +13,7 @@ use serde_json::Deserializer;
 
 use super::ambiguity::TextOptions;
 use super::inference::Members;
+use super::json_coercion::coerce_object;
 use super::text::{BYTE_ORDER_MARK, decode_rows, locate_error};
 use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary};
 
@@ -109,7 +110,7 @@ pub(super) fn read_batches(
     fields: &Fields,
 ) -> Result<Batches> {
     let mut reader = ObjectReader::open(bytes, range, is_document)?;
-    Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
+    Ok(decode_rows(reader.bytes.clone(), fields.clone(), Some(coerce_object), move || {
         Ok(reader.read_object()?.map(|object| (object.start, reader.bytes[object].to_vec())))
     }))
 }

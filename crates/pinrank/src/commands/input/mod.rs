@@ -8,6 +8,7 @@ mod ids;
 mod inference;
 mod ipc;
 mod json;
+mod json_coercion;
 mod json_types;
 mod layout;
 mod listing;

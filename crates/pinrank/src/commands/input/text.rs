@@ -16,6 +16,8 @@ use super::{BATCH_BYTES, Batches, get_list_item};
 
 pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+type RowCoercion = fn(&[u8], &Fields) -> Result<Vec<u8>>;
+
 /// Prefixes `error` with the number of the line at `offset`.
 pub(super) fn locate_error(bytes: &[u8], offset: usize, error: Error) -> Error {
     error.context(format!(
@@ -25,9 +27,11 @@ pub(super) fn locate_error(bytes: &[u8], offset: usize, error: Error) -> Error {
 }
 
 /// Decodes the JSON objects that `read_row` returns with their offsets in `bytes`.
+/// If they cannot be decoded, they are passed through `coerce_row` and decoded again.
 pub(super) fn decode_rows(
     bytes: Buffer,
     fields: Fields,
+    coerce_row: Option<RowCoercion>,
     mut read_row: impl FnMut() -> Result<Option<(usize, Vec<u8>)>> + Send + 'static,
 ) -> Batches {
     // A null needs no text, but takes the whole width of its column.
@@ -46,8 +50,14 @@ pub(super) fn decode_rows(
         if rows.is_empty() {
             return Ok(None);
         }
-        let decode =
-            |rows: &[(usize, Vec<u8>)]| decode_objects(rows.iter().map(|row| &row.1[..]), &schema);
+        let decode = |rows: &[(usize, Vec<u8>)]| {
+            decode_objects(rows.iter().map(|row| &row.1[..]), &schema).or_else(|error| {
+                let coerce_row = coerce_row.ok_or(error)?;
+                let objects = rows.iter().map(|row| coerce_row(&row.1, schema.fields()));
+                let objects = objects.collect::<Result<Vec<_>>>()?;
+                decode_objects(objects.iter().map(Vec::as_slice), &schema)
+            })
+        };
         decode(&rows).map(Some).map_err(|error| {
             // Arrow's errors name no row, so the rows are decoded again separately.
             let located = rows
@@ -78,7 +88,7 @@ pub(super) fn encode_object<'a>(
     Ok(object)
 }
 
-fn encode_cell(cell: &str, data_type: &DataType, output: &mut Vec<u8>) -> Result<()> {
+pub(super) fn encode_cell(cell: &str, data_type: &DataType, output: &mut Vec<u8>) -> Result<()> {
     let text = cell.trim();
     match data_type {
         DataType::Utf8 | DataType::LargeUtf8 => serde_json::to_writer(output, cell)?,
