@@ -77,15 +77,21 @@ def open_plan(client, arguments, plan_path):
     if any(plan_path.parent.glob("*.parquet")):
         raise SystemExit(f"{plan_path.parent} already holds the output of a finished job")
     snapshot = client.open_table(arguments.table).pin(ttl_seconds=LEASE_TTL_SECONDS)
-    partitions = snapshot.plan_search(
-        np.load(arguments.queries),
-        k=arguments.k,
-        where=arguments.where,
-        columns=["*"],
-        partitions=arguments.processes,
-    )
-    with write_atomically(plan_path) as file:
-        pickle.dump((search, snapshot.lease, partitions), file)
+    try:
+        partitions = snapshot.plan_search(
+            np.load(arguments.queries),
+            k=arguments.k,
+            where=arguments.where,
+            columns=["*"],
+            partitions=arguments.processes,
+        )
+        with write_atomically(plan_path) as file:
+            pickle.dump((search, snapshot.lease, partitions), file)
+    except BaseException:
+        # Without a plan nothing can resume, and the lease would only delay erasures.
+        if not plan_path.exists():
+            snapshot.release()
+        raise
     return snapshot, partitions
 
 

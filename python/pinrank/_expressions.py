@@ -132,17 +132,32 @@ def _build_expression(call: _Call, schema: pa.Schema) -> pc.Expression:
         options = pc.FunctionOptions.deserialize(sink.getvalue())
     if call.name == "is_in":
         item_type = call.options.type["value_set"].type.value_type
+        operand_type = _resolve_argument_type(call, 0, schema)
+        if operand_type == pa.float16():
+            return pc.Expression._call(call.name, [call.expressions[0].cast(pa.float32())], options)
         # pyarrow would truncate the times to dates.
-        if pa.types.is_timestamp(item_type) and pa.types.is_date(
-            _resolve_argument_type(call, 0, schema)
-        ):
+        if pa.types.is_timestamp(item_type) and pa.types.is_date(operand_type):
             return pc.Expression._call(call.name, [call.expressions[0].cast(item_type)], options)
-    expression = pc.Expression._call(call.name, call.expressions, options)
-    types = (_resolve_argument_type(call, index, schema) for index in range(len(call.arguments)))
-    if call.name not in _OPERATORS or not any(map(pa.types.is_floating, types)):
+    if call.name in _OPERATORS:
+        return _build_comparison(call, schema)
+    return pc.Expression._call(call.name, call.expressions, options)
+
+
+def _build_comparison(call: _Call, schema: pa.Schema) -> pc.Expression:
+    types = [_resolve_argument_type(call, index, schema) for index in range(len(call.arguments))]
+    # pyarrow compares no float16.
+    operands = [
+        operand.cast(pa.float32()) if data_type == pa.float16() else operand
+        for operand, data_type in zip(call.expressions, types, strict=True)
+    ]
+    if pa.uint64() in types and any(map(pa.types.is_signed_integer, types)):
+        # pyarrow would cast both sides to int64, which fails from 2^63 on.
+        operands = [operand.cast(pa.decimal128(20, 0)) for operand in operands]
+    expression = pc.Expression._call(call.name, operands)
+    if not any(map(pa.types.is_floating, types)):
         return expression
     # If either side is NaN, the flags compare as the sides must.
-    left, right = (operand.is_nan() for operand in call.expressions)
+    left, right = (operand.is_nan() for operand in operands)
     return pc.if_else(left | right, pc.Expression._call(call.name, [left, right]), expression)
 
 

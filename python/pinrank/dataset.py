@@ -14,6 +14,7 @@ from ._iteration import guard_iteration
 from .errors import InvalidArgumentError
 
 if TYPE_CHECKING:
+    from .result import Result
     from .snapshot import Snapshot
 
 
@@ -42,14 +43,14 @@ class SnapshotDataset(ds.FileSystemDataset):  # type: ignore[misc]
     the times of a filter. In a filter, NaN equals NaN and is greater than every number.
     """
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: Snapshot, takedown_version: int | None = None) -> None:
         # pyarrow's C++ code never calls a subclass. This invalid file makes it fail, where a
         # dataset without files would appear empty.
         file_format = ds.IpcFileFormat()
         fragments = [file_format.make_fragment(pa.py_buffer(b""))]
         schema = pa.schema(map(_convert_to_utc, snapshot.get_schema()))
         super().__init__(fragments, schema, file_format)
-        self._snapshot = snapshot
+        self._snapshot, self._takedown_version = snapshot, takedown_version
 
     def scanner(
         self,
@@ -58,7 +59,7 @@ class SnapshotDataset(ds.FileSystemDataset):  # type: ignore[misc]
         batch_size: int | None = None,
     ) -> SnapshotScanner:
         """Plan a read of `columns`, by default all, of the rows that `filter` accepts."""
-        return SnapshotScanner(self._snapshot, self.schema, columns, filter, batch_size)
+        return SnapshotScanner(self, columns, filter, batch_size)
 
     def to_batches(self, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
         """Iterate the rows of `scanner(...)`."""
@@ -75,15 +76,21 @@ class SnapshotDataset(ds.FileSystemDataset):  # type: ignore[misc]
     def count_rows(self, filter: pc.Expression | None = None) -> int:
         """Return the number of rows that `filter` accepts."""
         if filter is None:
-            return self._snapshot.count_rows()
+            with self._scan_rows(columns=[], limit=0) as result:
+                return result.row_counts[0]
         return sum(batch.num_rows for batch in self.to_batches([], filter))
 
     def filter(self, expression: pc.Expression) -> SnapshotDataset:
         """Refuse the call. The inherited method would return a dataset without its snapshot."""
         raise NotImplementedError("pass the filter to scanner, to_batches or to_table instead")
 
-    def __reduce__(self) -> tuple[type[SnapshotDataset], tuple[Snapshot]]:
-        return SnapshotDataset, (self._snapshot,)
+    def _scan_rows(self, **options: Any) -> Result:
+        if self._takedown_version is not None:
+            options |= {"exclude_takedowns": True, "takedown_version": self._takedown_version}
+        return self._snapshot.scan(**options)
+
+    def __reduce__(self) -> tuple[type[SnapshotDataset], tuple[Snapshot, int | None]]:
+        return SnapshotDataset, (self._snapshot, self._takedown_version)
 
 
 class SnapshotScanner:
@@ -91,8 +98,7 @@ class SnapshotScanner:
 
     def __init__(
         self,
-        snapshot: Snapshot,
-        schema: pa.Schema,
+        dataset: SnapshotDataset,
         columns: Sequence[str] | None,
         filter: pc.Expression | None,
         batch_size: int | None,
@@ -101,12 +107,13 @@ class SnapshotScanner:
             raise InvalidArgumentError("columns must be a list of names")
         if batch_size is not None and batch_size < 1:
             raise InvalidArgumentError(f"batch_size is {batch_size}; it must be at least 1")
+        schema = dataset.schema
         names = schema.names if columns is None else list(columns)
         where, filter, filter_names = (
             (None, None, ()) if filter is None else translate_expression(filter, schema)
         )
         self._read_names = list(dict.fromkeys([*names, *filter_names]))
-        self._snapshot, self._filter, self._batch_size = snapshot, filter, batch_size
+        self._dataset, self._filter, self._batch_size = dataset, filter, batch_size
         self.projected_schema = pa.schema(get_column(schema, name) for name in names)
         self.where: str | None = where
         """The part of the filter that the search nodes apply."""
@@ -133,7 +140,7 @@ class SnapshotScanner:
         return pa.Table.from_batches(batches, self.projected_schema).slice(0, num_rows)
 
     def _generate_batches(self) -> Iterator[pa.RecordBatch]:
-        with self._snapshot.scan(columns=self._read_names, where=self.where) as result:
+        with self._dataset._scan_rows(columns=self._read_names, where=self.where) as result:
             for batch in result:
                 rows = pa.Table.from_batches([batch]).replace_schema_metadata()
                 for index, column in enumerate(rows.schema):

@@ -90,12 +90,18 @@ class Snapshot(Reader):
         options = {"where": where, "columns": columns, "exclude_takedowns": exclude_takedowns}
         return self._plan_read({"scan": True, "order_by": order_by, **options}, partitions)
 
-    def to_dataset(self) -> SnapshotDataset:
-        """Return a pyarrow dataset, from which DuckDB and Polars read only what they need."""
+    def to_dataset(self, *, exclude_takedowns: bool = False) -> SnapshotDataset:
+        """Return a pyarrow dataset, from which DuckDB and Polars read only what they need.
+
+        With `exclude_takedowns`, all its reads omit the rows whose IDs are barred at this call.
+        """
         # Importing `pyarrow.dataset` would slow the import of this package.
         from .dataset import SnapshotDataset
 
-        return SnapshotDataset(self)
+        if not exclude_takedowns:
+            return SnapshotDataset(self)
+        with self.get([], columns=[], exclude_takedowns=True) as result:
+            return SnapshotDataset(self, result.takedown_version)
 
     def _plan_read(
         self, fields: Mapping[str, object], partitions: int, vectors: Vectors | None = None

@@ -1,4 +1,4 @@
-"""An export into a directory that exists already."""
+"""The destinations and the rows of an export."""
 
 import subprocess
 
@@ -47,3 +47,16 @@ def test_one_of_concurrent_exports_into_an_empty_directory_succeeds(importer, so
     ]
     assert sorted(process.wait() for process in processes) == [0, 1, 1, 1]
     assert len(importer.import_rows("volume")) == 2999
+
+
+def test_writer_exports_an_old_version_without_its_takedowns(importer, client, source):
+    source.create_tag("december")
+    source.take_down([1500, 2999], reason="rights claim")
+    importer.environment["PINRANK_TOKEN"] = client.create_token("write")["token"]
+    command = ["export", source.name, "december", "--tag=december"]
+    assert "exclude_takedowns" in importer.run_command(*command, expected_status=1)
+    importer.run_command(*command, "--exclude-takedowns")
+    assert source.list_leases() == []
+    rows = importer.import_rows("december")
+    assert rows["id"].to_pylist() == [*range(1, 1500), *range(1501, 2999)]
+    assert client.open_table(importer.table_name).upsert(create_rows([1500])).barred_ids == [1500]

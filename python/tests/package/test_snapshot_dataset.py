@@ -250,3 +250,34 @@ def test_dataset_is_the_source_of_a_write(client, table, table_name):
             f"{table_name}_copy", snapshot.to_dataset(), vector_column="embedding"
         )
     assert copy.scan(columns=["*"]).to_arrow() == table.scan(columns=["*"]).to_arrow()
+
+
+def test_reader_excludes_the_takedowns_of_one_version(cluster, client, table):
+    table.create_tag("december")
+    table.take_down([3])
+    reader = pinrank.connect(cluster.urls, token=client.create_token("read")["token"])
+    with reader.open_table(table.name).pin(tag="december") as snapshot:
+        with pytest.raises(pinrank.PermissionDeniedError, match="exclude_takedowns"):
+            snapshot.to_dataset().to_table()
+        dataset = snapshot.to_dataset(exclude_takedowns=True)
+        table.take_down([4])
+        for copy in [dataset, pickle.loads(pickle.dumps(dataset))]:
+            assert sorted(get_ids(copy.to_table(["id"]))) == [0, 1, 2, *range(4, 100)]
+            assert (copy.count_rows(), copy.count_rows(pc.field("id") < 5)) == (99, 4)
+
+
+def test_polars_compares_large_unsigned_integers_and_half_floats(client, table_name):
+    rows = generate_photos(5).append_column("offset", pa.array([-1, 7, 0, 2**63 - 1, 1]))
+    rows = rows.append_column("hash", pa.array([0, 7, 2**63, 2**64 - 1, None], pa.uint64()))
+    rows = rows.append_column("fee", pa.array([0.5, 1.0, math.nan, 7.0, None]).cast(pa.float16()))
+    operands = {"hash": [7, -1, 2**63, 2**64 - 1, pl.col("offset"), 7.5], "fee": [1, 0.5]}
+    conditions = [
+        comparison(pl.col(name), operand)
+        for name in operands
+        for operand in operands[name]
+        for comparison in COMPARISONS
+    ]
+    conditions += [pl.col("hash").is_in(values) for values in ([7], [7, 2**63])]
+    conditions += [pl.col("hash").is_between(1, 8), pl.col("fee").is_in([0.5, 7.0])]
+    with create_table(client, table_name, rows).pin() as snapshot:
+        check_polars_filters(snapshot, rows, [*conditions, *(~item for item in conditions)])

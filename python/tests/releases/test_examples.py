@@ -100,6 +100,14 @@ def test_killed_batch_job_resumes_on_its_snapshot(client, table_name, large_phot
     assert table.list_leases() == []
 
 
+def test_batch_job_without_a_plan_leaves_no_lease(table, tmp_path):
+    np.save(tmp_path / "q.npy", generate_vectors(2))
+    arguments = [table.name, tmp_path / "q.npy", tmp_path / "out", "--where=absent = 1"]
+    command = create_command("examples/batch_job.py", *arguments)
+    assert "absent" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert table.list_leases() == []
+
+
 def test_batch_job_resumes_a_plan_of_release_0_1_0(table, tmp_path):
     queries = generate_vectors(2)
     np.save(tmp_path / "q.npy", queries)

@@ -47,6 +47,9 @@ pub struct ExportCommand {
     /// Export the version that this tag names
     #[arg(long, conflicts_with = "version")]
     tag: Option<String>,
+    /// Omit the rows whose IDs are barred now, although an older version has them
+    #[arg(long)]
+    exclude_takedowns: bool,
     /// Write the bytes of referenced objects instead of their records, as ordinary blob columns
     #[arg(long)]
     copy_objects: bool,
@@ -68,12 +71,25 @@ impl ExportCommand {
             PinOptions { version: self.version, tag: self.tag.clone(), ..PinOptions::default() };
         let snapshot = Table::new(client.clone(), &self.table).pin_with(selector).await?;
         let stop_signal = listen_for_stop_signal()?;
+        // Its lease keeps the version whose bars apply to all parts.
+        let mut takedown_snapshot = None;
+        let write_files = async {
+            if self.exclude_takedowns {
+                let table = Table::new(client.clone(), &self.table);
+                takedown_snapshot =
+                    Some(table.with_table_id(snapshot.description().table_id).pin().await?);
+            }
+            let takedown_version = takedown_snapshot.as_ref().map(Snapshot::version);
+            self.write_snapshot(&client, &snapshot, takedown_version, &destination).await
+        };
         let outcome = tokio::select! {
-            outcome = self.write_snapshot(&client, &snapshot, &destination) => outcome,
+            outcome = write_files => outcome,
             () = stop_signal => Err(anyhow!("the export was interrupted; nothing was written")),
         };
         // If the release fails, the lease expires.
-        let _ = snapshot.release().await;
+        for snapshot in takedown_snapshot.into_iter().chain([snapshot]) {
+            let _ = snapshot.release().await;
+        }
         print_result(&outcome?, options.is_json)
     }
 
@@ -81,6 +97,7 @@ impl ExportCommand {
         &self,
         client: &Client,
         snapshot: &Snapshot,
+        takedown_version: Option<u64>,
         destination: &Destination,
     ) -> Result<Value> {
         let action = DescribeTable { table: self.table.clone(), version: Some(snapshot.version()) };
@@ -89,6 +106,12 @@ impl ExportCommand {
         let mut description = table.call_action(&action).await?;
         if self.copy_objects {
             description.reference_columns.clear();
+        }
+        let mut scan = snapshot.scan();
+        if takedown_version.is_some() {
+            scan.request.exclude_takedowns = true;
+            scan.request.takedown_version = takedown_version;
+            description.row_count = scan.clone().count_rows().await?;
         }
         let staging_directory = destination.create_staging_directory()?;
         let is_single_file = destination.is_single_file;
@@ -102,7 +125,7 @@ impl ExportCommand {
         let takedown_path = (barred_count > Some(0)).then_some(&*takedown_path);
         let metadata = ExportMetadata::new(&description, takedowns, lineage);
         let writer = PartWriter::new(
-            snapshot,
+            scan,
             &description,
             &metadata,
             takedown_path.filter(|_| is_single_file),

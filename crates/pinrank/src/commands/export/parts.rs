@@ -16,7 +16,7 @@ use itertools::Itertools;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use pinrank_client::Snapshot;
+use pinrank_client::Query;
 use pinrank_core::api::TableDescription;
 use tokio::task::spawn_blocking;
 
@@ -34,7 +34,8 @@ const MIN_ROWS_PER_JOB: u64 = 1000;
 const MAX_CONCURRENT_JOBS: usize = 32;
 
 pub(super) struct PartWriter<'a> {
-    snapshot: &'a Snapshot,
+    /// The rows to export, of which `description` has the count.
+    scan: Query,
     description: &'a TableDescription,
     metadata: &'a ExportMetadata,
     /// The takedown file that the only part of a single-file export embeds.
@@ -46,7 +47,7 @@ pub(super) struct PartWriter<'a> {
 
 impl<'a> PartWriter<'a> {
     pub fn new(
-        snapshot: &'a Snapshot,
+        scan: Query,
         description: &'a TableDescription,
         metadata: &'a ExportMetadata,
         embedded_path: Option<&'a Path>,
@@ -54,15 +55,7 @@ impl<'a> PartWriter<'a> {
         max_part_bytes: usize,
     ) -> Self {
         let progress_bar = create_progress_bar("Exporting rows", description.row_count);
-        Self {
-            snapshot,
-            description,
-            metadata,
-            embedded_path,
-            directory,
-            max_part_bytes,
-            progress_bar,
-        }
+        Self { scan, description, metadata, embedded_path, directory, max_part_bytes, progress_bar }
     }
 
     /// Writes and syncs at least one file, and returns the paths.
@@ -79,14 +72,14 @@ impl<'a> PartWriter<'a> {
 
     /// Returns the columns with a value in seconds that does not fit its type as milliseconds.
     async fn list_overflowing_columns(&self) -> Result<HashSet<String>> {
-        let schema = self.snapshot.get(Vec::new()).columns(["*"]).await?.schema();
+        let schema = self.scan.clone().limit(0).columns(["*"]).await?.schema();
         let fields = map_leaf_types(schema.fields(), &mut replace_seconds);
         let fields =
             Vec::from_iter(fields.iter().filter(|field| !schema.fields().iter().contains(field)));
         let mut names = HashSet::new();
         if !fields.is_empty() {
             let mut stream =
-                self.snapshot.scan().columns(fields.iter().map(|field| field.name())).await?;
+                self.scan.clone().columns(fields.iter().map(|field| field.name())).await?;
             while let Some(batch) = stream.try_next().await? {
                 let fields =
                     fields.iter().filter(|field| cast_column(&batch[field.name()], field).is_err());
@@ -101,7 +94,7 @@ impl<'a> PartWriter<'a> {
         rows: Range<u64>,
         overflowing_columns: &HashSet<String>,
     ) -> Result<Vec<PathBuf>> {
-        let mut scan = self.snapshot.scan().columns(["*"]);
+        let mut scan = self.scan.clone().columns(["*"]);
         scan.request.references = !self.description.reference_columns.is_empty();
         let mut stream = scan.offset(rows.start).limit(rows.end - rows.start).await?;
         // A result has the ID column first, but a restored table must have the original order.
