@@ -166,6 +166,7 @@ class TableDescription(TypedDict):
     columns: list[ColumnDefinition]
     retention: Retention
     display: TableDisplay
+    omitted_display_fields: list[str]
     restores: list[RestoreInfo]
 
 

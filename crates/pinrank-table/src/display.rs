@@ -8,13 +8,17 @@ use crate::keys::TableKeys;
 use crate::{Snapshot, SnapshotSelector, TableSelector, Tables};
 
 impl Tables {
-    /// Returns the parts of the table's declaration that fit the columns of `snapshot`.
-    pub async fn read_display(&self, snapshot: &Snapshot) -> Result<TableDisplay> {
+    /// Returns the parts of the table's declaration that fit the columns of `snapshot`, and the names of
+    /// the fields that do not.
+    pub async fn read_display(&self, snapshot: &Snapshot) -> Result<(TableDisplay, Vec<String>)> {
         let entry = self.catalog().get(&TableKeys(snapshot.id.table_id).display_key()).await?;
         let mut display: TableDisplay =
             entry.map(|entry| entry.decode_record()).transpose()?.unwrap_or_default();
+        let mut omitted_fields = display.list_declared_fields();
         display.remove_invalid_parts(&snapshot.schema);
-        Ok(display)
+        let remaining_fields = display.list_declared_fields();
+        omitted_fields.retain(|field| !remaining_fields.contains(field));
+        Ok((display, omitted_fields))
     }
 
     /// Replaces the declaration of `table`, if all of `display` fits its latest columns.

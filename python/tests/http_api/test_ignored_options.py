@@ -146,3 +146,9 @@ def test_connection_options_are_refused_where_they_have_no_effect(cluster, monke
     monkeypatch.setenv("PINRANK_TLS_CA", ca_path)
     assert run_command("table", "list", local_option).returncode == 0
     cluster.connect_client()
+
+
+def test_dry_run_leaves_its_request_id_unused(table):
+    assert table.delete(where="id < 3", dry_run=True, request_id="cleanup").row_count == 3
+    assert table.delete(where="id < 5", request_id="cleanup").row_count == 5
+    assert table.count_rows() == len(PHOTOS) - 5

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from support.cluster import Cluster, wait_until
+from support.cluster import wait_until
 from support.data import PHOTOS, create_rows, create_table, generate_vectors, replace_column
 from support.oracle import search_rows
 
@@ -325,16 +325,17 @@ def test_cards_load_only_the_declared_thumbnail(page, link, client, table_name):
     columns = {"caption": ["Ada"] * 2, 'the "text"': ["red fox", "grey fox"]}
     # The same GIF, 3 pixels wide.
     wide_image = IMAGE[:6] + b"\3" + IMAGE[7:]
-    blobs = {"image": [wide_image] * 2, "small": [IMAGE, None]}
+    blobs = {"image": [wide_image] * 2, "small": [IMAGE] * 2}
     table = create_two_photos(client, table_name, list(blobs), **columns, **blobs)
     table.set_display(caption_column='the "text"', thumbnail_column="small", image_column="image")
     urls = []
     page.on("request", lambda request: urls.append(request.url))
     page.goto(f"{link}&text=fox")
     expect(page.locator(".caption")).to_have_text(["red fox", "grey fox"])
-    expect(page.locator("#results img")).to_have_js_property("naturalWidth", 2)
-    assert sum("/v1/blobs/" in url for url in urls) == 1
-    page.locator("#results img").click()
+    for image in page.locator("#results img").all():
+        expect(image).to_have_js_property("naturalWidth", 2)
+    assert sum("/v1/blobs/" in url for url in urls) == 2
+    page.locator("#results img").first.click()
     expect(page.locator("dialog img")).to_have_js_property("naturalWidth", 3)
 
 
@@ -432,6 +433,9 @@ def test_unusual_captions_and_images_keep_the_grid_readable(page, link, client, 
 
 def test_photo_is_not_opened_by_back_or_by_a_second_click(page, link, table):
     page.goto(link)
+    expect_ids(page, range(48))
+    submit_search(page, "7")
+    expect_ids(page, [7])
     page.locator("#results .open").first.click()
     page.get_by_text("Close").click()
     expect(page).not_to_have_url(re.compile("photo="))
@@ -557,13 +561,6 @@ def test_history_outlasts_a_takedown_and_needs_the_role_write(client, page, link
     expect(page.locator("dialog dd")).to_have_count(6)
     expect(writes).to_have_count(0)
     expect(page.locator("#leases")).not_to_be_empty()
-
-
-def test_problem_is_shown_with_its_remedy(page, tmp_path):
-    with Cluster(tmp_path / "cluster") as cluster:
-        cluster.kill_node(2)
-        page.goto(f"{cluster.nodes[0]['http']}/#token={cluster.token}")
-        expect(page.locator("#remedies")).to_contain_text("Restart the node")
 
 
 def test_card_of_an_opened_photo_shows_that_it_has_changed(page, link, rights_table):

@@ -53,6 +53,21 @@ impl TableDisplay {
         errors
     }
 
+    /// Returns the names of the fields that have a column.
+    pub fn list_declared_fields(&self) -> Vec<String> {
+        let fields = [
+            ("caption_column", &self.caption_column),
+            ("thumbnail_column", &self.thumbnail_column),
+            ("image_column", &self.image_column),
+            ("rights_column", &self.rights_column),
+        ];
+        fields
+            .into_iter()
+            .filter(|(_, column)| column.is_some())
+            .map(|(name, _)| name.into())
+            .collect()
+    }
+
     /// Returns the action that makes this the declaration of `table`.
     pub fn into_action(self, table: String) -> SetDisplay {
         let Self { caption_column, thumbnail_column, image_column, rights_column, usable_values } =

@@ -136,6 +136,9 @@ pub struct TableDescription {
     /// The parts of the table's present declaration that fit this version's columns.
     #[serde(default)]
     pub display: TableDisplay,
+    /// The fields of that declaration that `display` omits, such as `rights_column`.
+    #[serde(default)]
+    pub omitted_display_fields: Vec<String>,
     /// Every `restore_version` before this version, oldest first.
     #[serde(default)]
     pub restores: Vec<RestoreInfo>,

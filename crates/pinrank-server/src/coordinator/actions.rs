@@ -252,7 +252,7 @@ impl Coordinator {
         let pin = tables.pin_selected_table(table, selector).await?;
         let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
         let get_name = |index| schema.get_column_name(index).to_owned();
-        let (retention, display, restores) = tokio::try_join!(
+        let (retention, (display, omitted_display_fields), restores) = tokio::try_join!(
             tables.get_retention(snapshot.id.table_id),
             tables.read_display(snapshot),
             tables.list_restores(snapshot.id.table_id, snapshot.id.version)
@@ -264,6 +264,7 @@ impl Coordinator {
             commit_id: snapshot.id.commit_id,
             retention,
             display,
+            omitted_display_fields,
             restores,
             row_count: snapshot.summary.row_count,
             deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),

@@ -10,6 +10,9 @@ export class AuthenticationError extends Error {}
 /** The error of a request that the token's role or tables exclude. */
 export class PermissionError extends Error {}
 
+/** The error of a request for a table or a row that does not exist. */
+export class NotFoundError extends Error {}
+
 /** The error of a page whose snapshot is no longer leased. */
 export class ExpiryError extends Error {}
 
@@ -38,6 +41,7 @@ async function postJson(path, body, signal) {
     signal.throwIfAborted();
     if (response.status === 401) throw new AuthenticationError(result.message);
     if (response.status === 403) throw new PermissionError(result.message);
+    if (response.status === 404) throw new NotFoundError(result.message);
     if (response.status === 410) throw new ExpiryError("This result has expired. Search again.");
     if (!response.ok) throw new Error(result.message);
     return result;
@@ -53,10 +57,10 @@ export function callAction(action, body, signal) {
   return postJson(`actions/${action}`, body, signal);
 }
 
-/** A coordinator of an earlier release, behind the same load balancer, returns no `display`. */
+/** A coordinator of an earlier release, behind the same load balancer, omits the fields that it lacks. */
 export async function describeTable(table, signal) {
   const display = { caption_column: null, thumbnail_column: null, image_column: null, rights_column: null };
-  return { display, ...(await callAction("describe_table", { table }, signal)) };
+  return { display, omitted_display_fields: [], vector_columns: [], ...(await callAction("describe_table", { table }, signal)) };
 }
 
 /** Returns all recorded writes of one row, and the version from which writes are recorded. */

@@ -2,7 +2,7 @@
 
 import { AuthenticationError, ExpiryError, PermissionError, callAction, describeTable, readHistory, readRows } from "./api.js";
 import { PAGE_ROW_COUNT, listGroupColumns, parseId, readFirstPage } from "./query.js";
-import { createCard, createColumnList, createImages, createWriteList, markOutdatedCard, openBlob } from "./rows.js";
+import { createCard, createColumnList, createElement, createImages, createWriteList, markOutdatedCard, openBlob } from "./rows.js";
 import { deleteToken, getEpoch, getToken, hasOutdatedToken, startEpoch, storeToken } from "./session.js";
 import { clearStatus, showStatus } from "./status.js";
 import { UNRANKED_FIELDS, checkFragment, createLink, getView, normalizeLink } from "./view.js";
@@ -21,6 +21,8 @@ const controllers = {};
 let gridLink = null;
 /** The card, row, display and snapshot of each ID in the grid. The row with a searched ID is first, and is not repeated on its page. */
 const shownIds = new Map();
+/** Like an entry of `shownIds`, for the picked photo of a ranking whose first page lacks it. */
+let pickedPhoto = null;
 /** The row count and the scroll position of each grid that was left, by its link. */
 const positions = new Map();
 /** The signal of the status request that has not ended yet. */
@@ -52,8 +54,9 @@ async function updatePart(part, errorElement, action) {
 }
 
 function clearGrid(summary) {
-  getElement("results").replaceChildren();
+  for (const id of ["results", "picked-photo", "notices"]) getElement(id).replaceChildren();
   shownIds.clear();
+  pickedPhoto = null;
   getElement("summary").textContent = summary;
   for (const id of ["next-page", "leave-ranking", "absent-id", "absent-photo", "display-hint"]) getElement(id).hidden = true;
   for (const link of document.querySelectorAll("main .heading a")) link.removeAttribute("href");
@@ -72,7 +75,7 @@ function showLogin(isShown) {
 
 /** A signed-in tab marks its history entry, so that Back does not show it after "Sign out". */
 function replaceLink(link) {
-  history.replaceState(getToken() ? { epoch: getEpoch() } : history.state, "", link);
+  history.replaceState(getToken() ? { ...history.state, epoch: getEpoch() } : history.state, "", link);
 }
 
 function clearPhoto() {
@@ -106,13 +109,20 @@ function followOtherTabs() {
   if (hasOutdatedToken()) signOutAndClearView();
 }
 
+/** Returns the card of `row`, with all that `markOutdatedCard` compares. */
+function createShownRow(row, page, description) {
+  const id = row[description.id_column];
+  return { id, card: createCard(row, description), row, display: description.display, tableId: page.table_id, version: page.version };
+}
+
 /** Appends one page to the grid, and returns its cards. */
 function appendPage(page, description, subject) {
   const cards = [];
   for (const row of page.rows) {
     if (shownIds.has(row[description.id_column])) continue;
-    cards.push(createCard(row, description));
-    shownIds.set(row[description.id_column], { card: cards.at(-1), row, display: description.display, tableId: page.table_id, version: page.version });
+    const shown = createShownRow(row, page, description);
+    cards.push(shown.card);
+    shownIds.set(shown.id, shown);
   }
   getElement("results").append(...cards);
   const [shownCount, rowCount] = [shownIds.size, page.row_counts[0]];
@@ -141,6 +151,19 @@ function showGroupFields(view, description) {
   getElement("groups").hidden = !view.like || names.size === 0;
 }
 
+function showNotices(notices) {
+  getElement("notices").append(...notices.map((notice) => createElement("li", {}, notice)));
+}
+
+/** Tells which columns the page cannot show. */
+function showDisplayHints({ display, omitted_display_fields: omittedFields }) {
+  getElement("display-hint").hidden = omittedFields.length > 0 || Object.values(display).some((name) => typeof name === "string");
+  showNotices(omittedFields.map((field) => {
+    const effect = field === "rights_column" ? ", so no photo is marked as usable or unusable" : "";
+    return `The declared ${field.replace("_", " ")} was dropped or has another type${effect}. Declare one with “pinrank table set-display”.`;
+  }));
+}
+
 /** `position` is that of an earlier visit, if Back or Forward has led here. */
 async function showGrid(view, position, signal) {
   clearGrid("Searching…");
@@ -162,10 +185,15 @@ async function showGrid(view, position, signal) {
       throw new Error(`This token has no table named "${table}". Choose one from the menu.`);
     }
     const description = await describeTable(table, signal);
-    getElement("display-hint").hidden = Object.values(description.display).some((name) => typeof name === "string");
+    showDisplayHints(description);
     showGroupFields(view, description);
     const page = await readFirstPage(view, description, Math.max(PAGE_ROW_COUNT, position?.rowCount ?? 0), signal);
-    appendPage(page, description, view.like ? `best matches for photo ${view.like}` : "photos");
+    showNotices(page.notices);
+    if (page.pickedRow) {
+      pickedPhoto = createShownRow(page.pickedRow, page, description);
+      getElement("picked-photo").append(pickedPhoto.card);
+    }
+    appendPage(page, description, view.like ? `best matches for photo ${view.like} by “${description.vector_column}”` : "photos");
     scrollTo({ top: position?.top ?? 0 });
     if (page.isIdAbsent) {
       const photo = parseId(view.text, description);
@@ -185,8 +213,10 @@ async function readLatestRow(table, photo, signal) {
     describeTable(table, signal),
     readRows(table, { ids: [photo], columns: ["*"] }, signal),
   ]);
-  const shown = shownIds.get(parseId(photo, description));
-  if (shown && (shown.tableId !== tableId || shown.version <= version)) markOutdatedCard(shown, rows[0], version, description);
+  const id = parseId(photo, description);
+  for (const shown of [shownIds.get(id), pickedPhoto].filter((entry) => entry?.id === id)) {
+    if (shown.tableId !== tableId || shown.version <= version) markOutdatedCard(shown, rows[0], version, description);
+  }
   if (rows.length === 0) throw new Error(`The latest version, ${version}, has no photo ${photo}.`);
   return { description, row: rows[0], version };
 }
@@ -251,6 +281,9 @@ function showView() {
   if (!getToken()) return;
 
   const view = getView();
+  if (!isRevisit && view.photo && !dialog.open && gridLink === createLink({ photo: "" })) {
+    history.replaceState({ ...history.state, followsGrid: true }, "");
+  }
   if (gridLink !== createLink({ photo: "" }) || normalizeLink() !== createLink()) {
     leaveGrid();
     const position = isRevisit ? positions.get(createLink({ photo: "" })) : undefined;
@@ -275,6 +308,10 @@ function openView(changes) {
   showView();
 }
 
+function getTypedFields() {
+  return { text: searchFields.text.value, where: searchFields.where.value.trim() };
+}
+
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   signIn(getElement("token").value.trim());
@@ -282,13 +319,13 @@ getElement("login").onsubmit = (event) => {
 };
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  openView({ text: searchFields.text.value, where: searchFields.where.value.trim() });
+  openView(getTypedFields());
 };
 searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", ...UNRANKED_FIELDS });
 getElement("groups").onsubmit = (event) => event.preventDefault();
 getElement("groups").onchange = () => {
   const [column, size] = [groupFields.group_by.value, groupFields.group_size.value];
-  const changes = { group_by: column, group_size: column && size };
+  const changes = { ...getTypedFields(), group_by: column, group_size: column && size };
   if (getElement("groups").reportValidity() && createLink(changes) !== createLink()) openView(changes);
 };
 getElement("sign-out").onclick = () => {
@@ -296,7 +333,10 @@ getElement("sign-out").onclick = () => {
   signOutAndClearView();
 };
 dialog.onclose = () => {
-  if (getToken() && !dialog.open && getView().photo) location.replace(createLink({ photo: "" }));
+  if (!getToken() || dialog.open || !getView().photo) return;
+  // Replacing the entry would leave two equal ones, between which Back changes nothing.
+  if (history.state?.followsGrid) history.back();
+  else location.replace(createLink({ photo: "" }));
 };
 // The second click of a double click on "Show more" lands on a new card.
 getElement("results").onclick = (event) => {

@@ -1,6 +1,6 @@
 // Renders rows. Table data reaches the document only as text nodes, so it is never parsed as markup.
 
-import { getCardImageColumn, parseId } from "./query.js";
+import { parseId } from "./query.js";
 import { createLink, getView } from "./view.js";
 
 export function createElement(tagName, properties, ...children) {
@@ -14,11 +14,19 @@ function getBlobPath(url) {
   return `.${new URL(url).pathname}`;
 }
 
-function createImage(url, alt) {
-  const image = createElement("img", { src: getBlobPath(url), alt });
+/** Shows the first of `urls` that the browser can load and decode. */
+function createImage([url, ...otherUrls], alt) {
   const message = "No preview: the image is unavailable, or is not PNG, JPEG, GIF, WebP or AVIF.";
-  image.onerror = () => image.replaceWith(createElement("p", { className: "details" }, message));
+  if (!url) return createElement("p", { className: "details" }, message);
+  const image = createElement("img", { src: getBlobPath(url), alt });
+  image.onerror = () => image.replaceWith(createImage(otherUrls, alt));
   return image;
+}
+
+/** Returns a preview of `row` from the first of `columns` that has one, or an empty list if no column is declared. */
+function createPreviews(row, columns, alt) {
+  const names = [...new Set(columns)].filter((name) => name !== null);
+  return names.length > 0 ? [createImage(names.map((name) => row[name]).filter(Boolean), alt)] : [];
 }
 
 function formatText(value) {
@@ -52,15 +60,15 @@ export function createCard(row, description) {
   const { id_column: idColumn, display } = description;
   const card = document.getElementById("card").content.firstElementChild.cloneNode(true);
   const select = (selector) => card.querySelector(selector);
-  const [id, imageUrl] = [row[idColumn], getValue(row, getCardImageColumn(display))];
-  if (imageUrl) select(".open").prepend(createImage(imageUrl, ""));
+  const id = row[idColumn];
+  select(".open").prepend(...createPreviews(row, [display.thumbnail_column, display.image_column], ""));
   select(".caption").textContent = getValue(row, display.caption_column) ?? "";
   select(".row-id").textContent = `ID ${id}`;
   if ("_score" in row) select(".score").textContent = `#${row._rank + 1} · ${row._score.toPrecision(4)}`;
   select(".similar").after(...createRightsMarks(row, display));
 
   const view = getView();
-  if (view.group_by) {
+  if (view.group_by && "_rank" in row) {
     card.append(createElement("p", { className: "details group" }, `${view.group_by}: ${formatText(row[view.group_by])}`));
   }
   if (parseId(view.like, description) === id) card.append(createElement("p", { className: "picked" }, "The photo that you picked"));
@@ -71,10 +79,9 @@ export function createCard(row, description) {
   return card;
 }
 
-/** Returns the whole image of `row`, or an empty list if it has none. */
+/** Returns the whole image of `row`, or an empty list if the table declares none. */
 export function createImages(row, { display }) {
-  const url = getValue(row, display.image_column) ?? getValue(row, display.thumbnail_column);
-  return url ? [createImage(url, getValue(row, display.caption_column) ?? "")] : [];
+  return createPreviews(row, [display.image_column, display.thumbnail_column], getValue(row, display.caption_column) ?? "");
 }
 
 /** Without `noopener`, the new tab would get a copy of the token. */
@@ -98,9 +105,11 @@ export function createColumnList(row, description, onOpen) {
 
 /** Returns an item for each write of a row, the latest first. */
 export function createWriteList({ writes, firstVersion }) {
-  const lines = writes.toReversed().map(({ version, time, operation, token, reason }) => {
-    const author = token ? ` by token ${token}` : "";
-    return `Version ${version}, ${new Date(time).toLocaleString()}: ${operation}${author}${reason ? `: ${reason}` : ""}`;
+  const lines = writes.toReversed().map(({ version, time, operation, token, token_name: tokenName, reason }) => {
+    // Several tokens can have one name.
+    const author = token ? ` by token ${tokenName ? `“${tokenName}” (${token})` : token}` : "";
+    const localTime = new Date(time).toLocaleString(undefined, { timeZoneName: "short" });
+    return `Version ${version}, ${localTime}: ${operation}${author}${reason ? `: ${reason}` : ""}`;
   });
   if (firstVersion > 1) lines.push(`Writes before version ${firstVersion} are not recorded.`);
   return (lines.length > 0 ? lines : ["No write has named this ID."]).map((line) => createElement("li", {}, line));

@@ -2,9 +2,16 @@
 
 import { AuthenticationError, PermissionError, callAction } from "./api.js";
 import { createElement } from "./rows.js";
+import { createLink } from "./view.js";
 
 const MAX_PROBLEM_COUNT = 5;
+const MAX_NODE_LINK_COUNT = 5;
 const NO_ACCESS_MESSAGE = "This token cannot read the cluster's state";
+/** What the placeholders in a remedy's commands stand for. */
+const PLACEHOLDERS = { ID: "the ID of the node", TABLE: "the name of the table" };
+
+/** The HTTP URLs of the other coordinators in the last status, the running ones first. They serve this page too. */
+let otherNodeUrls = [];
 
 function showList(id, entries) {
   const items = entries.map(([text, isHealthy = true]) =>
@@ -24,12 +31,27 @@ function describeStorage({ store, replica_count: replicaCount, replication }) {
   ];
 }
 
+/** The text of a remedy has its commands between backticks. */
+function createRemedy(text) {
+  const parts = text.split("`");
+  const words = parts.flatMap((part, index) => (index % 2 ? part.split(" ") : []));
+  const notes = Object.entries(PLACEHOLDERS).filter(([name]) => words.includes(name)).map(([name, meaning]) => `. Replace ${name} with ${meaning}`);
+  return createElement("li", {}, ...parts.map((part, index) => (index % 2 ? createElement("code", {}, part) : part)), ...notes);
+}
+
+function createNodeLink(url) {
+  const link = createElement("a", { href: `${url}/${createLink()}` }, url);
+  return createElement("li", {}, "If this node is down, sign in at ", link);
+}
+
 function showCluster({ state, problems, remedies = [], nodes, down_nodes: downNodes, storage }) {
   const shownProblems = problems.slice(0, MAX_PROBLEM_COUNT).map(({ message }) => [message, false]);
   const omittedCount = problems.length - shownProblems.length;
   if (omittedCount > 0) shownProblems.push([`${omittedCount} more problems`, false]);
   showList("state", [[`The cluster is ${state}`, state === "healthy"], ...shownProblems]);
-  document.getElementById("remedies").append(...remedies.map(({ remedy }) => createElement("li", {}, remedy)));
+  document.getElementById("remedies").append(...remedies.map(({ remedy }) => createRemedy(remedy)));
+  const urls = [...nodes, ...downNodes].filter(({ roles }) => roles.coordinator).map((node) => node.http_url);
+  otherNodeUrls = urls.filter((url) => /^https?:/.test(url) && url !== location.origin).slice(0, MAX_NODE_LINK_COUNT);
   showList("nodes", [
     ...downNodes.map(({ address }) => [`${address} is down`, false]),
     ...nodes.map(({ address, status }) => [address, status?.problems.length === 0]),
@@ -47,8 +69,13 @@ async function describeLeases(table, signal) {
   }
 }
 
-export function clearStatus() {
+function clearLists() {
   for (const list of document.querySelectorAll("aside ul")) list.replaceChildren();
+}
+
+export function clearStatus() {
+  otherNodeUrls = [];
+  clearLists();
 }
 
 export async function showStatus(table, signal) {
@@ -68,7 +95,8 @@ export async function showStatus(table, signal) {
   } catch (error) {
     if (signal.aborted || error instanceof AuthenticationError) throw error;
     // Figures from before the failure would look current.
-    clearStatus();
+    clearLists();
     showList("state", [[`The cluster's state is unknown. ${error.message}`, false]]);
+    document.getElementById("remedies").append(...otherNodeUrls.map(createNodeLink));
   }
 }
