@@ -9,7 +9,7 @@ advised `exclude_takedowns`, which neither took.
 
 **Fix.** Both take it, and use one `takedown_version` for all their scans, so that a join or the parts of an export agree. An export leases
 that version too, and counts its rows first, because its footers record the total. A dataset does not lease it: nothing would release that lease with the
-snapshot's, and it would delay erasures.
+snapshot's, and it would delay erasures. Once that version has expired, its bars [come from the history](takedown-version-expires-under-lease.md).
 
 **Test.** `test_reader_excludes_the_takedowns_of_one_version`, `test_writer_exports_an_old_version_without_its_takedowns`.
 

@@ -19,7 +19,7 @@ const TLS_CA_VARIABLE: &str = "PINRANK_TLS_CA";
 #[derive(Args)]
 #[command(next_help_heading = "Common options")]
 pub struct CommonOptions {
-    /// Coordinators, as grpc[+tls]://HOST:PORT,...; requires PINRANK_TOKEN [default: PINRANK_URL, else the local cluster]
+    /// Coordinators, as grpc[+tls]://HOST:PORT,..., or a proxy, as flight[+tls]://HOST:PORT; requires PINRANK_TOKEN [default: PINRANK_URL, else the local cluster]
     #[arg(long, global = true, value_delimiter = ',')]
     url: Vec<String>,
     /// The --data-dir of the local cluster to use

@@ -30,7 +30,7 @@ pub use self::output::{OutputClosed, print_message, print_result};
 
 #[derive(Subcommand)]
 pub enum ClientCommand {
-    /// Load Parquet, Arrow IPC, JSON Lines or .npy files into a table, creating it if needed.
+    /// Load Parquet, Arrow IPC, CSV, JSON or .npy files into a table, creating it if needed.
     Import(Invocation<import::ImportCommand>),
     /// Write one snapshot of a table to Parquet files that `import` reads.
     Export(Invocation<export::ExportCommand>),
@@ -46,7 +46,7 @@ pub enum ClientCommand {
     Delete(Invocation<write::DeleteCommand>),
     /// Set columns of rows to constant values.
     Update(Invocation<write::UpdateCommand>),
-    /// Set columns to different values for each ID, from CSV, JSON Lines or Parquet, in one commit.
+    /// Set columns to different values for each ID, from files as `import` reads them, in one commit.
     Merge(Invocation<import::MergeCommand>),
     /// Delete rows, and bar their IDs until an admin lifts the takedown.
     TakeDown(Invocation<takedown::TakeDownCommand>),
