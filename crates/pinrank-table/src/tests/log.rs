@@ -168,6 +168,30 @@ async fn head_subscription_follows_creates_commits_and_drops() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hanging_load_of_one_head_delays_no_other() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    cluster.create_table("other", HEAD_ONLY).await?;
+    let config = FaultConfig { max_delay: Duration::from_millis(10), ..FaultConfig::default() };
+    let (node, _) = cluster.start_faulty_node(0, config);
+    let table_id = node.read_head(TABLE).await?.table_id;
+    // Other loads of that table wait while this one is not polled.
+    let mut hanging_load = Box::pin(node.subscribe(node.read_head("other").await?.table_id));
+    assert!(futures::poll!(&mut hanging_load).is_pending());
+    let (heads, first_load) = node.prepare_head_subscription().await?;
+    let first_load = tokio::spawn(first_load);
+    sleep_seconds(1).await;
+    cluster.append_segment(1).await?;
+    sleep_seconds(1).await;
+    assert_eq!(heads.borrow().get(&table_id).map(|head| head.id.version), Some(2));
+    assert!(!first_load.is_finished());
+
+    drop(hanging_load);
+    first_load.await.unwrap();
+    assert_eq!(heads.borrow().len(), 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn follower_caches_only_the_value_key_of_the_head() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     let (follower, upload) = (cluster.start_node(), cluster.node.storage().begin_upload().await?);
