@@ -1,8 +1,10 @@
 //! Background work. Each table's coordinator does it; a second node doing it too is harmless.
 
 use std::collections::{HashMap, HashSet};
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use futures::FutureExt;
 use pinrank_catalog::{ClusterHealth, Duty, DutyGuard};
 use pinrank_core::{FileId, Result, TableId};
 use tokio::sync::watch;
@@ -21,6 +23,7 @@ use crate::gc::TableStamp;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between two collections of a table. Each that raises the floor writes a checkpoint.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(300);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
 const ERASURE_EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
@@ -161,14 +164,17 @@ impl TableWriter {
         let (stamp, stamps) = watch::channel(TableStamp::default());
         let writer = self.clone();
         let task = tokio::spawn(async move {
+            let get_changes = || changes.clone();
+            let compact = |policy| writer.repeat_compaction(&name, policy, get_changes());
+            let index_history = || writer.repeat_history_indexing(&name, table_id, get_changes());
             tokio::join!(
-                writer.repeat_compaction(&name, Policy::SmallSegments, changes.clone()),
-                writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
-                writer.repeat_pack_compaction(&name, changes.clone()),
-                writer.repeat_metadata_compaction(&name, changes.clone()),
-                writer.repeat_history_indexing(&name, table_id, changes.clone()),
-                writer.repeat_checkpoints(&name, changes),
-                writer.repeat_collection(&name, stamps),
+                restart_on_panic(&name, || compact(Policy::SmallSegments)),
+                restart_on_panic(&name, || compact(Policy::LargeSegments)),
+                restart_on_panic(&name, || writer.repeat_pack_compaction(&name, get_changes())),
+                restart_on_panic(&name, || writer.repeat_metadata_compaction(&name, get_changes())),
+                restart_on_panic(&name, index_history),
+                restart_on_panic(&name, || writer.repeat_checkpoints(&name, get_changes())),
+                restart_on_panic(&name, || writer.repeat_collection(&name, stamps.clone())),
             );
         });
         MaintainedTable {
@@ -255,6 +261,16 @@ impl TableWriter {
             collected_stamp = delay.and(stamp);
             due_time = delay.flatten().and_then(|delay| Instant::now().checked_add(delay));
         }
+    }
+}
+
+/// Runs `task` until it returns. A panic must end neither it nor the other tasks of `table`.
+async fn restart_on_panic<F: Future<Output = ()>>(table: &str, task: impl Fn() -> F) {
+    let mut delay = POLL_INTERVAL;
+    while AssertUnwindSafe(task()).catch_unwind().await.is_err() {
+        tracing::error!(table, ?delay, "a maintenance task has panicked, and will be restarted");
+        sleep(delay).await;
+        delay = MAX_RESTART_DELAY.min(delay * 2);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Background work follows the changes of tables. The clock is paused.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pinrank_storage::LiveFiles;
@@ -59,6 +60,24 @@ async fn idle_table_is_collected_once_a_tag_or_its_retention_ends() {
         check_blobs(300, [true, false]).await;
         node.tables.delete_tag(TABLE, "first").await.unwrap();
         check_blobs(40, [false, false]).await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_is_collected_after_a_panic_of_its_history_indexing() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
+    node.create_table(&create_rows([0], 0), None).await.unwrap();
+    node.tables.set_retention(TABLE, Some(1), Some(0)).await.unwrap();
+    // The indexer reads the IDs of these rows from the row source.
+    let rows = create_rows(0..2000, 0);
+    node.commit(Write::Upsert(rows.clone())).await;
+    node.commit(Write::Delete(select_ids(0..2000))).await;
+    node.source.should_panic.store(true, Ordering::Relaxed);
+    run_with_maintenance(&node, async {
+        assert!(!node.source.should_panic.load(Ordering::Relaxed));
+        assert!(!cluster.stores_blob(&rows[&1]).await);
     })
     .await;
 }

@@ -26,6 +26,8 @@ pub struct InstrumentedSource {
     pub failure_interval: AtomicU64,
     pub failure_code: parking_lot::Mutex<ErrorCode>,
     pub call_count: AtomicU64,
+    /// Whether the next call panics.
+    pub should_panic: AtomicBool,
     /// Added to the delay of predicates and preloads, which are slow on a busy search node.
     pub bulk_delay_ms: AtomicU64,
     pub searched_segment_count: AtomicU64,
@@ -49,6 +51,7 @@ impl InstrumentedSource {
             failure_interval: AtomicU64::new(0),
             failure_code: ErrorCode::DataCorrupted.into(),
             call_count: AtomicU64::new(0),
+            should_panic: AtomicBool::new(false),
             bulk_delay_ms: AtomicU64::new(0),
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
@@ -71,6 +74,7 @@ impl InstrumentedSource {
 
     async fn record_call(&self, counter: &AtomicU64, count: usize) -> Result<()> {
         counter.fetch_add(count as u64, Ordering::Relaxed);
+        assert!(!self.should_panic.swap(false, Ordering::Relaxed), "an injected panic");
         self.read_started.notify_waiters();
         let delay_ms = self.delay_ms.load(Ordering::Relaxed);
         if delay_ms > 0 {
