@@ -14,5 +14,4 @@ and again.
 **Test:** `test_new_worker_that_reaches_no_other_is_replaced_in_a_repair`,
 `blocked_joiner_is_replaced_only_by_a_worker_that_is_not_isolated`.
 
-**Cost:** Such a repair takes one more replacement delay. A worker of 0.3.0 reports nothing, and is not replaced. Only the log
-names the worker.
+**Cost:** Such a repair takes one more replacement delay. A worker of 0.3.0 reports nothing, and is not replaced. `status` names the worker.

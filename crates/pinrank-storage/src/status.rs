@@ -93,6 +93,9 @@ pub struct ReplicationStatus {
     pub unavailable_file_count: u64,
     /// The IDs of up to 16 of those files.
     pub unavailable_file_ids: Vec<FileId>,
+    /// The workers that have recently reached no copy of a file that they must rebuild.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub isolated_worker_ids: Vec<NodeId>,
     /// The number of placement groups.
     pub group_count: usize,
     /// Groups whose members are being changed.

@@ -203,3 +203,20 @@ def test_write_tolerances_exclude_full_disks(tmp_path):
 
         wait_until(are_disks_full)
         wait_until(lambda: get_tolerances() == (1, 0))
+
+
+def test_status_names_the_only_worker_for_a_repair_until_it_reaches_the_others(tmp_path):
+    with RoleCluster(tmp_path, "--replicas=2", "--replace-after-seconds=2") as cluster:
+        coordinator = cluster.start_node("coordinator,search")
+        (dead_worker, _), (_, proxy) = [start_proxied_worker(cluster) for _ in range(2)]
+        client = cluster.connect_client()
+        create_table(client, "photos", PHOTOS[:1])
+        assert cluster.run_wait_replicated(coordinator, 60)
+        dead_worker.kill_process()
+        new_worker = cluster.create_node("fetch")
+        new_worker.process = cluster.start_process(new_worker.command)
+        proxy.blocked_process_id = new_worker.process.pid
+        expected = f"worker {new_worker.get_id(client)} does not reach"
+        wait_until(lambda: expected in str(client.get_status()["problems"]))
+        proxy.blocked_process_id = None
+        assert cluster.run_wait_replicated(coordinator, 60)

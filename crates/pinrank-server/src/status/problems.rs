@@ -200,9 +200,12 @@ fn find_storage_problems(members: &[MemberReport], storage: &StorageStatus) -> V
     }
     if let count @ 1.. = replication.under_replicated_file_count {
         let (copy_count, tolerance) = (storage.replica_count, replication.fault_tolerance);
-        let message = format!(
+        let mut message = format!(
             "{count} files have fewer than {copy_count} copies; {tolerance} more disks may be lost"
         );
+        for worker_id in &replication.isolated_worker_ids {
+            message += &format!("; worker {worker_id} does not reach the workers to copy from");
+        }
         problems.push(Problem::new_degraded("under_replicated", message));
     }
     if let count @ 1.. = replication.under_spread_file_count {

@@ -1,6 +1,6 @@
 //! A reconciliation round: inspect the cluster, delete orphans, and advance the placement map.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -124,7 +124,8 @@ impl Controller<'_> {
         let threshold_bytes = can_rebalance.then_some(context.config.rebalance_threshold_bytes);
         let (input, replica_count) = (inspection.clone(), context.replica_count);
         let (status, unavailable_groups, successor) = run_blocking(move || {
-            let status = input.summarize_status(replica_count);
+            let mut status = input.summarize_status(replica_count);
+            status.isolated_worker_ids.extend(BTreeSet::from_iter(&isolated_workers));
             let inputs = MoveInputs {
                 replica_count,
                 rebalance_threshold_bytes: threshold_bytes,
