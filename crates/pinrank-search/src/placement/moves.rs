@@ -146,12 +146,19 @@ impl Mover<'_> {
         required_bytes / self.view.live_nodes[&node].1.budget_bytes.max(1) as f64
     }
 
+    fn has_disconnected_owner(&self, shard: ShardId) -> bool {
+        self.groups
+            .iter()
+            .any(|group| self.view.disconnected_nodes.contains(&group.get_owner(shard)))
+    }
+
     fn find_moving_group(&self, shard: ShardId) -> Option<usize> {
         self.groups.iter().position(|group| group.moves.contains_key(&shard))
     }
 
     /// Has a live node serve `shard`: a planned owner, or else the least loaded node. One without the
     /// memory is used only when no more nodes are starting, so that takedowns and exports work.
+    /// For a disconnected owner it is used at once, because it then preloads nothing.
     fn assign_substitute(&mut self, shard: ShardId) {
         let (view, required_bytes) = (self.view, self.view.sizes.get_size(shard).required_bytes);
         let current = (self.find_moving_group(shard))
@@ -179,7 +186,8 @@ impl Mover<'_> {
         else {
             return;
         };
-        if is_full && (current.is_some() || view.is_changing) {
+        let awaits_nodes = view.is_changing && !self.has_disconnected_owner(shard);
+        if is_full && (current.is_some() || awaits_nodes) {
             return;
         }
         if let Some((group_index, pending)) = current {
@@ -210,16 +218,11 @@ impl Mover<'_> {
 
     /// Lists the shards of disconnected owners that do not fit in the memory of their substitutes.
     fn list_standby_shards(mut self) -> BTreeSet<ShardId> {
-        let has_disconnected_owner = |shard: ShardId| {
-            self.groups
-                .iter()
-                .any(|group| self.view.disconnected_nodes.contains(&group.get_owner(shard)))
-        };
         let moves =
             (self.groups.iter().flat_map(|group| &group.moves)).filter(|&(&shard, pending)| {
                 pending.is_substitute
                     && self.view.sizes.has_rows(shard)
-                    && has_disconnected_owner(shard)
+                    && self.has_disconnected_owner(shard)
             });
         let mut shards = BTreeSet::new();
         for (shard, target) in moves.map(|(&shard, pending)| (shard, pending.target)).collect_vec()

@@ -231,6 +231,7 @@ fn substitute_of_a_disconnected_node_preloads_only_what_fits() {
         let node = model.assignment.groups[0].owners[0];
         model.remove_node(node);
         model.view.disconnected_nodes.extend(is_disconnected.then_some(node));
+        model.view.is_changing = is_disconnected;
         model.settle();
         assert_eq!(count_max_segments(&model), SEGMENT_COUNT);
         assert_eq!(model.assignment.layout.0.standby_shards.len(), expected_count);
