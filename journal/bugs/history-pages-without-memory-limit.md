@@ -17,6 +17,6 @@ The cache of runs had no capacity, and kept replaced runs for 10 minutes. It now
 | Skip runs by their first version | One large commit makes hundreds of runs |
 | Make the indexer wait for merges | Erasures wait for the indexer |
 
-**Tests.** `test_small_pages_of_the_feed_stay_within_the_request_memory` and `test_page_of_the_history_of_ids_stays_within_the_request_memory`.
+**Tests.** `test_small_pages_of_the_feed_stay_within_the_request_memory` and `test_page_of_the_history_of_ids_stays_within_the_request_memory`. `test_pages_that_end_by_the_bytes_of_ids_list_each_change_once` compares all pages with a model.
 
 **Cost.** A page reads its runs eight at a time instead of all at once, which adds round trips on a slow store. Each page of `history(ids)` still reads all later changes of its IDs.

@@ -171,11 +171,11 @@ def test_stalled_feeds_leave_memory_to_other_tokens(tmp_path, large_photos):
         *consumer_tokens, token = [client.create_token("read")["token"] for _ in range(4)]
         for consumer_token in consumer_tokens:
             open_feeds_until_refusal(consumer_token)
-        # A read may evict a stream that has stalled for 5 s.
-        time.sleep(8)
-        # It reserves more than the feed that was refused.
-        rows = open_table(token).scan(columns=["image"]).to_arrow()
-        assert len(rows) == len(large_photos)
+        # It reserves more than the refused feed, and may evict one that has stalled for 5 s.
+        row_count = wait_until(
+            lambda: count_rows_unless_refused(lambda: open_table(token).scan(columns=["image"]))
+        )
+        assert row_count == len(large_photos)
 
 
 @pytest.mark.parametrize("k", [None, 300, 1000])

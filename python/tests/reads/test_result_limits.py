@@ -9,6 +9,7 @@ import requests
 import pinrank
 from support.cluster import Cluster
 from support.data import PHOTOS, create_rows, create_table, generate_photos
+from support.memory import generate_rows
 
 
 @pytest.fixture
@@ -75,3 +76,33 @@ def test_byte_limit_of_an_order_applies_only_to_its_result(single_node_cluster):
         read_ids(16_800)
     with pytest.raises(pinrank.InvalidArgumentError, match="count_by: the compared values"):
         table.count_rows(group_by="note")
+
+
+def test_pages_that_end_by_the_bytes_of_ids_list_each_change_once(client, table_name):
+    generator = np.random.default_rng(0)
+    ids = [f"{index:0{length}}" for index, length in enumerate(generator.integers(5, 257, 12_000))]
+    table = create_table(client, table_name, generate_rows(ids[:1]))
+    live_ids, expected = {ids[0]}, []
+    for index in range(12):
+        # The history has two entries for a replaced row, and a run for each write.
+        selected = [ids[position] for position in generator.choice(len(ids), 7000, replace=False)]
+        if index % 3 == 2:
+            version, changes = table.delete(selected).version, live_ids.intersection(selected)
+            expected += [(version, row_id, "delete") for row_id in changes]
+            live_ids -= changes
+        else:
+            version = table.upsert(generate_rows(selected)).version
+            types = ["update" if row_id in live_ids else "insert" for row_id in selected]
+            expected += [(version, *change) for change in zip(selected, types, strict=True)]
+            live_ids.update(selected)
+        table.history(ids[:1])
+    expected.sort()
+
+    feed = table.changes(1).to_arrow().select(["_version", "id", "_change_type"])
+    assert sorted(zip(*feed.to_pydict().values(), strict=True)) == expected
+    for selection in [None, ids[:10_000]]:
+        writes = [write for write in table.history(selection) if write["version"] > 1]
+        listed_ids = set(selection or ids)
+        assert [(write["version"], row_id) for write in writes for row_id in write["ids"]] == [
+            change[:2] for change in expected if change[1] in listed_ids
+        ]

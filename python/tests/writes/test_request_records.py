@@ -35,7 +35,7 @@ def test_merges_of_absent_ids_leave_room_for_other_writes(tmp_path):
                     continue
             pytest.fail(f"none of {max_count} merges was refused")
 
-        merge_until_refusal(2000)
+        list(cluster.executor.map(merge_until_refusal, [2000] * 4))
         node.restart_process()
         merge_until_refusal(100)
 
