@@ -18,6 +18,9 @@ returned. Its exception is raised by the write, a `StopIteration` as the cause o
 | A sentinel row behind the query | Not tried: it depends on how Polars ends a failed branch of a union, and loses the panic's message |
 | `collect()` | Needs all rows in memory |
 
+The first version aborted 2 of 8 processes that exited after Ctrl-C, because a thread of Polars entered Python during its finalization. An `atexit` handler now
+stops the running queries, and waits up to 5 s for each. A stopped query returns normally too, so it is reported as an error: a write on a daemon thread would otherwise commit its prefix.
+
 **The other adapters.** Rows and columns from an iterator were copied with `map`, which takes a `StopIteration` from a lazy mapping's
 own code for the end. They now use comprehensions. The adapters of datasets and iterables are generators, in which Python turns
 that exception into a `RuntimeError`. A `Result` ends only after its announced row count. A C stream, or an iterator that the caller

@@ -1,5 +1,6 @@
 """A write commits only if its source has delivered all rows."""
 
+import itertools
 import threading
 from collections import UserDict
 
@@ -8,6 +9,7 @@ import pytest
 from polars.io.plugins import register_io_source
 
 import pinrank
+from pinrank import _polars
 from support.cluster import wait_until
 
 CHANGED_ROWS = pl.LazyFrame({"id": range(100), "caption": ["changed"] * 100})
@@ -66,3 +68,18 @@ def test_refused_write_stops_an_endless_lazy_frame(table):
     with pytest.raises(pinrank.InvalidArgumentError, match="unknown"):
         table.merge(query)
     wait_until(lambda: all(thread.name != "pinrank-polars" for thread in threading.enumerate()))
+
+
+def test_lazy_frame_that_is_stopped_at_exit_commits_nothing(table):
+    def generate_frames(*_):
+        yield CHANGED_ROWS.collect()
+        # As at the exit of a process whose write runs on a daemon thread.
+        for replies in list(_polars._RUNNING_QUERIES.values()):
+            replies.put(True)
+        for start in itertools.count(100, 10_000):
+            yield pl.DataFrame({"id": range(start, start + 10_000), "caption": "changed"})
+
+    query = register_io_source(generate_frames, schema=CHANGED_ROWS.collect_schema())
+    with pytest.raises(pinrank.InvalidArgumentError, match="the query was stopped"):
+        table.merge(query)
+    assert count_changed_rows(table) == 0
