@@ -8,14 +8,16 @@ It [continued the original's series](bugs/copied-directory-shares-backups.md) wi
 ## Design
 
 **A fork is a rollback that nobody had to accept.** The writer ID is the incarnation's, XOR that of the last fork, and replaces the incarnation in branches, series and receipts.
-So no rule of restores or prunes changed. Three things fork a cluster:
+So no rule of restores or prunes changed. Four things fork a cluster:
 
 | Evidence | Catches | The branch starts | Same cluster? |
 | --- | --- | --- | --- |
 | The store's identity object has other attributes, or the bucket another URL | A copy of the files, before it serves | At each table's head | No |
 | Without a store, a coordinator's `identity.json` has other attributes | The same | At each table's head | No |
 | The location has a progress above the feed's counter, from a process that the catalog does not name | A return to a snapshot of the volumes, or files copied over the originals | After the last takedown that every feed of the table had sent | Yes, unless the other goes on writing |
+| A series without a feed has a backup whose commit ID the table lacks at that version | The same, for a table whose first backup followed the snapshot | At the start of its present branch | The same |
 
+The fourth was missing at first, and an independent test found that. A series without a feed proves nothing by itself: `prune --keep 0` leaves one while its location is unmounted.
 The third comes after commits, so its branch starts in the past. Starting it too early only applies a takedown twice; the sent version is the latest one that both copies provably share.
 
 ## Options
@@ -40,5 +42,5 @@ None of the rejected ones was built, except the first.
 ## What remains
 
 - A clone on snapshots of the volumes, while the original is down, has the same disks and sees the same location as the original's own restart. No rule can tell equal inputs apart.
-- A return to such snapshots leaves no evidence below format level 3, whose progress has no counter.
+- A return to such snapshots leaves no evidence below format level 3, whose progress has no counter, nor for an import: an export names its sources' versions without commit IDs.
 - A directory of 0.3.0 with `--store none` has no recorded attributes, so the first start of this release on its copy does not fork.

@@ -11,6 +11,8 @@ erasure, and served row 7.
 since a table can have tens of millions. Renewing the bar would be exact, and would also cover plain takedowns and imports, but it moves the ID between the
 pages of `list_takedowns`, so a concurrent export could miss it.
 
-**Test:** `test_erasure_of_an_inherited_bar_needs_a_decision`, for a table of the cluster and for a series.
+**Wrong first version:** It skipped the backup's sources, and bars from before a rollback. A second independent test showed both.
+
+**Test:** The three tests `..._needs_a_decision` of `test_related_erasures.py`, among them `test_erasure_of_an_inherited_bar_needs_a_decision`, for a table of the cluster and for a series.
 
 **Cost:** Such a restore reads all copied bars. It also asks if the erasure named other IDs. An import, and a plain takedown, remain as they were.

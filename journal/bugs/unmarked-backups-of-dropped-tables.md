@@ -11,7 +11,9 @@ counted, whereas a restore relates tables by any common source. And a copied era
 **Fix:** A dropped table erases nothing itself, so each erasure of a related table in its cluster marks all its backups, unless the dropped table's rows came
 from that table afterwards. A copied erasure marks the backups of a source if its origin includes a table that the source does not know.
 
-**Test:** `test_erasure_marks_the_last_backup_of_the_dropped_source`, `test_prune_deletes_the_erased_row_of_an_earlier_import` and
+**Wrong first version:** It looked for the drop in the backup's own series, which never ends if a rollback has replaced it.
+
+**Test:** `test_erasure_marks_the_last_backup_of_the_dropped_source`, `test_erasure_marks_the_backup_of_an_earlier_import` and
 `test_erasure_that_a_restore_repeats_marks_the_backup`.
 
 **Cost:** A dropped table's backups are marked even if it had erased the same rows itself.

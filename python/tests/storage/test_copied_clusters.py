@@ -197,3 +197,40 @@ def test_takedown_of_a_clone_without_a_store_needs_a_decision(location, tmp_path
         run_backup(clone, "create", "photos", location)
         arguments = ["restore", "photos", location, f"--backup-id={backup_id}"]
         run_backup(new_site, *arguments, error="--exclude-takedowns")
+
+
+@pytest.mark.parametrize("has_later_versions", [False, True])
+@pytest.mark.parametrize("is_local", [False, True])
+def test_return_to_before_the_first_backup_is_noticed(
+    location, tmp_path, is_local, has_later_versions
+):
+    site = create_stopped_site(tmp_path, tmp_path / "other-location")
+    copy = copy_cluster(site, tmp_path, [], snapshot_file)
+    with site:
+        commit_versions(site)
+        restore = ["restore", "photos", location, f"--backup-id={create_backup(site, location)}"]
+        stop_cluster(site)
+    put_copy_back(site, copy)
+    shutil.rmtree(tmp_path / "other-location")
+    with site, Cluster(tmp_path / "new-site", node_count=1) as new_site:
+        open_table(site).take_down([5])
+        if has_later_versions:
+            commit_versions(site)
+        if not is_local:
+            create_backup(site, location)
+        target = site if is_local else new_site
+        run_backup(target, *restore, "--new-name=restored")
+        assert target.connect_client().open_table("restored").count_rows() == 7
+
+
+def test_new_series_beside_an_abandoned_one_is_no_fork(location, tmp_path):
+    with create_stopped_site(tmp_path, location) as site:
+        unmounted_location = location.rename(tmp_path / "unmounted")
+        run_backup_process(site, "prune", "photos", location, "--keep=0")
+        unmounted_location.rename(location)
+        commit_versions(site)
+        backup_id = create_backup(site, location)
+        assert len(list(location.glob("*/series.v1"))) == 2
+        run_backup(site, "prune", "photos", location, "--keep=1")
+        assert [backup["backup_id"] for backup in list_backups(site, location)] == [backup_id]
+        assert "a copy of this cluster" not in (site.data_directory / "node-0.log").read_text()

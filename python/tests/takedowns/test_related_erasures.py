@@ -8,7 +8,7 @@ from support.backups import list_backups, run_backup, wait_for_takedowns
 from support.cluster import BINARY_PATH, Cluster, find_files
 from support.data import create_table, generate_photos
 from support.releases import RELEASES_DIRECTORY, REQUIRES_RELEASES, read_result
-from support.rollback import restart_cluster
+from support.rollback import restart_cluster, restore_catalog, save_catalog
 
 PHOTOS = generate_photos(8)
 ERASED_IMAGE = PHOTOS["image"][7].as_py()
@@ -54,11 +54,14 @@ def test_erasure_marks_the_last_backup_of_the_dropped_source(site, location):
     run_backup(site, "prune", "successor", location, "--erased", error=backup_id)
 
 
-def test_prune_deletes_the_erased_row_of_an_earlier_import(site, location, tmp_path):
+@pytest.mark.parametrize("has_rollback", [False, True])
+def test_erasure_marks_the_backup_of_an_earlier_import(site, location, tmp_path, has_rollback):
     read_result(site, "export", "photos", tmp_path / "export")
     site.connect_client().drop_table("photos")
     read_result(site, "import", "photos", tmp_path / "export")
     create_backup(site, location)
+    if has_rollback:
+        restore_catalog(site, save_catalog(site, tmp_path))
     drop_table(site, location)
     read_result(site, "import", "photos", tmp_path / "export")
     open_table(site).erase([7], wait=True)
@@ -142,3 +145,39 @@ def test_lifted_erasure_that_the_previous_release_did_not_send_is_refused(locati
         restart_cluster(site, BINARY_PATH)
         error = "an erasure that this location did not receive"
         run_backup(site, "restore", "photos", location, "--new-name=restored", error=error)
+
+
+def test_erasure_of_a_bar_from_before_a_rollback_needs_a_decision(site, location, tmp_path):
+    open_table(site).take_down([7])
+    catalog_path = save_catalog(site, tmp_path)
+    open_table(site).lift_takedown([7])
+    open_table(site).upsert(PHOTOS.slice(7))
+    create_backup(site, location)
+    restore_catalog(site, catalog_path)
+    open_table(site).erase([7], wait=True)
+    run_backup(site, "restore", "photos", location, "--new-name=restored", error="(one bars ID 7)")
+
+
+def test_erasure_of_a_copied_bar_in_a_source_needs_a_decision(site, location):
+    open_table(site).take_down([7])
+    create_backup(site, location)
+    run_backup(site, "restore", "photos", location, "--new-name=monday")
+    open_table(site).lift_takedown([7])
+    open_table(site).upsert(PHOTOS.slice(7))
+    create_backup(site, location)
+    run_backup(site, "restore", "photos", location, "--new-name=tuesday")
+    create_backup(site, location, "tuesday")
+    open_table(site, "monday").erase([7], wait=True)
+    run_backup(site, "restore", "tuesday", location, "--new-name=restored", error="(one bars ID 7)")
+
+
+def test_prune_keeps_the_takedowns_that_a_dropped_source_needs(site, location):
+    backup_id = create_backup(site, location)
+    drop_table(site, location)
+    run_backup(site, "restore", "photos", location, "--new-name=successor")
+    open_table(site, "successor").take_down([5])
+    create_backup(site, location, "successor")
+    run_backup(site, "prune", "successor", location, "--keep=0", error=backup_id)
+    for name in ["photos", "successor"]:
+        run_backup(site, "prune", name, location, "--keep=0")
+    assert not list(location.iterdir())

@@ -1,6 +1,7 @@
 //! An erasure of an ID that is barred already keeps the bar's version. If a related table has copied
-//! that bar, and the backup's table has lifted it, then only the erasure's version is later than the
-//! backup. Nothing records an erasure's IDs, so the operator decides.
+//! that bar or inherited it from an earlier branch, and the backup's table has lifted it, then only the
+//! erasure's version is later than the backup. Nothing records an erasure's IDs, so the operator
+//! decides.
 
 use pinrank_catalog::FormatLevel;
 use pinrank_core::Result;
@@ -23,12 +24,14 @@ impl Tables {
         backup: &SavedTable,
     ) -> Result<Vec<Selected>> {
         let (mut selected, id_type) = (Vec::new(), backup.get_id_type()?);
-        for (index, Candidate { table, series, takedowns, .. }) in candidates.iter().enumerate() {
+        for (index, Candidate { table, series, takedowns, is_same_branch, .. }) in
+            candidates.iter().enumerate()
+        {
             let RelatedTable { table: name, table_id, lineage, .. } = table;
             let copies = lineage.copied_ranges.iter().map(|range| range.last_version);
-            let last_version = copies.fold(lineage.copied_version, u64::max);
-            let is_source = selection.sources.contains_key(table_id);
-            if is_source
+            let branches = lineage.earlier_branches.iter().map(|branch| branch.last_version);
+            let last_version = copies.chain(branches).fold(lineage.copied_version, u64::max);
+            if *is_same_branch
                 || last_version == 0
                 || selection.judge_version(table, takedowns.erasure_version)
                     == TakedownVerdict::Skip

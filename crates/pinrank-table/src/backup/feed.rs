@@ -112,6 +112,7 @@ impl Feed {
                 }
                 Some(feed) => return Ok(Some(feed)),
                 None => {
+                    tables.detect_foreign_commits(root, table_id).await?;
                     let feed = Self::create_series(tables, table.name, table_id, root).await?;
                     let mut update = feed.create_update();
                     update.compares.push(condition.clone());

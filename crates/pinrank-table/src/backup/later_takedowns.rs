@@ -63,6 +63,8 @@ impl Tables {
             // An earlier copy of the location has the same name.
             has_feed &=
                 series.read_progress().await?.takedown_version >= feed.progress.takedown_version;
+        } else {
+            self.detect_foreign_commits(root, series.table_id).await?;
         }
         // The copy of the files may have taken days.
         let (start_time, all_series) = (Utc::now(), Series::list(root).await?);

@@ -45,13 +45,21 @@ impl ListedBackup<'_> {
 
     /// A dropped table erases nothing itself, so the erasures of all related tables in its cluster
     /// concern each of its backups, unless its rows came from them afterwards.
-    fn is_marked_after_drop(&self, other: &Series) -> Result<bool> {
-        let (series, lineage) = (self.series, self.series.get_lineage_or_origin());
-        let sources = &lineage.list_sources(series.table_id, 0);
+    fn is_marked_after_drop(&self, other: &Series, all_series: &[Series]) -> Result<bool> {
+        let series = self.series;
+        let sources = &series.get_lineage_or_origin().list_sources(series.table_id, 0);
+        // After a rollback or a fork, only the table's last series shows the drop.
+        let shows_drop = |last: &Series| {
+            let covers_backup = last.address == series.address
+                || matches!(last.get_source(series), Ok(Some(it)) if self.sequence <= it.last_sequence);
+            last.table_id == series.table_id
+                && last.is_finished()
+                && covers_backup
+                && (other.has_same_writer(last) || other.has_same_store(last))
+        };
         if other.table_id == series.table_id
-            || !series.get_progress().is_ok_and(|it| it.is_some_and(|it| it.is_finished))
-            || !(other.has_same_writer(series) || other.has_same_store(series))
             || !other.get_lineage_or_origin().is_related(other.table_id, sources)
+            || !all_series.iter().any(shows_drop)
         {
             return Ok(false);
         }
@@ -62,8 +70,8 @@ impl ListedBackup<'_> {
     }
 
     /// Returns whether an erasure in the table of `other` concerns this backup.
-    pub fn is_marked_by(&self, other: &Series) -> Result<bool> {
-        if self.is_marked_after_drop(other)? {
+    pub fn is_marked_by(&self, other: &Series, all_series: &[Series]) -> Result<bool> {
+        if self.is_marked_after_drop(other, all_series)? {
             return Ok(true);
         }
         let is_related = other.table_id == self.series.table_id
@@ -111,7 +119,7 @@ impl Series {
         }
         for backup in &mut backups {
             for other in all_series {
-                if backup.is_marked_by(other)? {
+                if backup.is_marked_by(other, all_series)? {
                     backup.info.may_hold_erased_rows = true;
                     backup.has_certain_erasure |= other.has_same_cluster(backup.series, all_series);
                 }

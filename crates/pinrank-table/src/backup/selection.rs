@@ -217,9 +217,11 @@ impl<'a> Selector<'a> {
     }
 
     /// Lists the series of other clusters that go with `deleted`, because they are its sources and no
-    /// related backup remains. Fails if a lost cluster's backup needs the takedowns in `deleted`.
+    /// related backup remains. Fails if a backup of a lost cluster or of a dropped source needs the
+    /// takedowns in `deleted`.
     async fn select_foreign_sources(&self, deleted: &[&'a Series]) -> Result<Vec<&'a Series>> {
         let (mut sources, mut has_related_backup, mut source_backup_id) = (Vec::new(), false, None);
+        let mut dropped_backup_id = None;
         for series in self.all_series.iter().filter(|series| !has_series(deleted, series)) {
             let versions = series.get_lineage_or_origin().list_sources(series.table_id, 0);
             if !deleted
@@ -230,6 +232,9 @@ impl<'a> Selector<'a> {
             }
             let backup_id = series.list_names(SUMMARIES).await?.into_iter().max();
             has_related_backup |= backup_id.is_some();
+            if self.is_dropped_source(series, deleted) {
+                dropped_backup_id = dropped_backup_id.max(backup_id.clone());
+            }
             if !has_series(&self.own_series, series) && self.find_observation(series).is_some() {
                 source_backup_id = source_backup_id.max(backup_id);
                 sources.push(series);
@@ -241,6 +246,13 @@ impl<'a> Selector<'a> {
                 it.takedown_version > series.get_lineage_or_origin().copied_version
             })
         });
+        let PruneBackups { source_table: table, url, .. } = self.action;
+        if let Some(id) = dropped_backup_id.filter(|_| has_own_takedowns) {
+            return Err(Error::conflict(format!(
+                "takedowns are no longer sent to {url}, but nothing is deleted, because backup {id} \
+                 of a dropped table needs those of table '{table}'; delete that table's backups first"
+            )));
+        }
         let needed_id = source_backup_id.filter(|_| has_own_takedowns);
         let Some(id) = needed_id else {
             if has_related_backup || !self.have_all_stopped(&sources).await? {
@@ -252,12 +264,20 @@ impl<'a> Selector<'a> {
         if !self.are_all_idle(&sources).await? {
             return Ok(Vec::new());
         }
-        let PruneBackups { source_table: table, url, .. } = self.action;
         Err(Error::conflict(format!(
             "takedowns are no longer sent to {url}, but nothing is deleted, because backup {id} of \
              another cluster needs those of table '{table}'. If that cluster is lost, delete its \
              backups by their IDs first; otherwise repeat the command once it runs again"
         )))
+    }
+
+    /// Returns whether this cluster has dropped the table of `series`, and `successors` have its rows.
+    fn is_dropped_source(&self, series: &Series, successors: &[&Series]) -> bool {
+        let table_id = series.table_id;
+        self.own_series.iter().any(|own| own.table_id == table_id && own.is_finished())
+            && successors
+                .iter()
+                .any(|it| it.get_lineage_or_origin().sources.contains_key(&table_id))
     }
 
     /// Selects for any other options. Other prunes are deleting the backups `pending_ids`.
@@ -337,7 +357,9 @@ impl<'a> Selector<'a> {
 
     /// Returns whether an erasure of this cluster marks `backup`.
     fn has_local_erasure(&self, backup: &ListedBackup<'_>) -> Result<bool> {
-        self.own_series.iter().try_fold(false, |any, own| Ok(any || backup.is_marked_by(own)?))
+        self.own_series
+            .iter()
+            .try_fold(false, |any, own| Ok(any || backup.is_marked_by(own, self.all_series)?))
     }
 
     /// Each of `candidates` has its table, whether this prune deletes it, and whether none does.

@@ -3,15 +3,19 @@
 //!
 //! A process stores its key before it writes a progress, and the record that counts this progress
 //! deletes the key. So a progress above the record's counter whose process has no key is a copy's.
+//! A series that began after the copy has no record here, so the commits of its backups are compared.
 
 use std::sync::LazyLock;
 
 use pinrank_catalog::{Compare, FormatLevel, Operation, Transaction, encode_value};
-use pinrank_core::Result;
+use pinrank_core::{ErrorCode, Result, SnapshotId, TableId};
+use pinrank_storage::BackupLocation;
 
 use super::feed::{FEED_PREFIX, Feed};
+use super::lifted_takedowns::ignore_damage;
+use super::related_takedowns::load_saved_table;
 use super::series::Series;
-use crate::Tables;
+use crate::{TableSelector, Tables};
 
 const SENDER_PREFIX: &str = "backups/senders/";
 
@@ -69,5 +73,57 @@ impl Feed {
         }
         tracing::warn!(%series.address, "a copy of this cluster has written to its backups");
         tables.start_late_fork(current.incarnation_id).await.and(Ok(true))
+    }
+}
+
+impl Tables {
+    /// Starts a branch of table `table_id` if the newest backup of one of its series at `root` has a
+    /// commit of its present branch that it lacks. Call it before a series starts or is restored.
+    pub(super) async fn detect_foreign_commits(
+        &self,
+        root: &BackupLocation,
+        table_id: TableId,
+    ) -> Result<()> {
+        if self.catalog().read_format_level().await? < FormatLevel::RELEASE_0_3_1 {
+            return Ok(());
+        }
+        let mut all_series = Series::list_readable(root).await?;
+        all_series.retain(|series| series.table_id == table_id);
+        for series in all_series {
+            ignore_damage(Box::pin(self.compare_newest_backup(&series)).await)?;
+        }
+        Ok(())
+    }
+
+    async fn compare_newest_backup(&self, series: &Series) -> Result<()> {
+        let table_id = series.table_id;
+        if self.read_stored_lineage(table_id).await?.0.branch_id != series.get_lineage()?.branch_id
+        {
+            return Ok(());
+        }
+        let Some(newest) = series.list_backups().await?.into_iter().next() else { return Ok(()) };
+        let manifest = series.read_manifest(&newest.backup_id).await?;
+        let head = load_saved_table(self, series, &manifest).await?.build_head().await?;
+        if self.lacks_commit(&series.table, head.id).await? {
+            tracing::warn!(%series.address, "a copy of this cluster has written these backups");
+            self.start_late_fork(series.origin.incarnation_id).await?;
+            // Nothing shows where the two histories diverge.
+            self.start_late_branch(table_id, 0).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if that is unknown, as for a dropped table.
+    async fn lacks_commit(&self, name: &str, id: SnapshotId) -> Result<bool> {
+        let table = TableSelector::with_id(name, id.table_id);
+        let head = match self.read_selected_head(table).await {
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
+            head => head?,
+        };
+        if head.version <= id.version {
+            return Ok(head != id);
+        }
+        let commit_id = self.find_recorded_commit(table, id.version).await?;
+        Ok(commit_id.is_some_and(|commit_id| commit_id != id.commit_id))
     }
 }

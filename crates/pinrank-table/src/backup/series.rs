@@ -224,6 +224,11 @@ impl Series {
         self.listed_progress.as_ref().map(Option::as_ref).map_err(Error::clone)
     }
 
+    /// Returns whether the table was dropped, and its feed had ended, as of the listing.
+    pub fn is_finished(&self) -> bool {
+        self.get_progress().is_ok_and(|progress| progress.is_some_and(|it| it.is_finished))
+    }
+
     /// Returns the table's lineage as of the listing.
     pub fn get_lineage(&self) -> Result<&Lineage> {
         self.get_progress().and(Ok(self.get_lineage_or_origin()))
