@@ -11,6 +11,7 @@ import pinrank
 import pinrank.aio
 from support.cluster import find_files, wait_until
 from support.data import QUERIES, create_table, generate_photos, get_ids
+from support.releases import read_result, run_command
 from support.runbooks import Load, read_rows, run_runbook
 from support.split_cluster import SplitCluster
 
@@ -62,6 +63,36 @@ def test_rows_of_a_lost_pack_are_listed_and_discarded(cluster):
     assert [write["operation"] for write in table.history([1500])][1:] == ["discard_lost_rows"]
     table.upsert(ROWS[1000:])
     load.assert_table_complete()
+
+
+@pytest.mark.filterwarnings("ignore:the history of table")
+@pytest.mark.parametrize("restarts_search_node", [False, True])
+def test_backup_omits_the_retained_versions_with_lost_files(
+    cluster, tmp_path, restarts_search_node
+):
+    table = create_photos(cluster)
+    table.set_retention(versions=100, seconds=3600)
+    table.create_tag("intact", version=1)
+    cluster.destroy_worker(2)
+    if restarts_search_node:
+        cluster.restart_search_node()
+    row_count = cluster.list_lost_rows(2)["row_count"]
+    location = tmp_path / "backups"
+    assert "list-lost" in run_command(cluster, "backup", "create", "photos", location).stderr
+    table.discard_lost_rows(max_row_count=row_count)
+    table.upsert(ROWS[1000:1500])
+    for name in ("first", "second"):
+        table.take_down([len(name)])
+        read_result(cluster, "backup", "create", "photos", location)
+        read_result(cluster, "backup", "restore", "photos", location, f"--new-name={name}")
+        copy = cluster.client.open_table(name)
+        assert read_rows(copy).equals(read_rows(table))
+        assert copy.history([5, 7, 1200]) == table.history([5, 7, 1200])
+        assert copy.count_rows(tag="intact") == 1000
+        copy.upsert(ROWS[1500:1600])
+        copy.compact(purge=True)
+        assert copy.count_rows() == table.count_rows() + 100
+    assert 2 in [info["version"] for info in table.list_versions()]
 
 
 def test_searches_fail_at_once_until_a_lost_segment_is_discarded(cluster):

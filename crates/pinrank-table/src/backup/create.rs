@@ -44,6 +44,8 @@ struct BackupJob<'a> {
     root: BackupLocation,
     series: Series,
     trusts_earlier_copies: bool,
+    /// Earlier versions without a tag are omitted, because one of them has lost a file.
+    first_version: u64,
     /// As of the start of the pass.
     prune_revision: Revision,
     /// The files that the workers have found intact or have copied during this call.
@@ -105,6 +107,7 @@ impl TableWriter {
             feed,
             root,
             trusts_earlier_copies: !action.verify,
+            first_version: 0,
             prune_revision: 0,
             stored_ids: HashSet::new(),
             verified_segment_ids: HashSet::new(),
@@ -122,6 +125,15 @@ impl TableWriter {
                 Ok(backup) => break backup,
                 Err(PassError::Outdated(error)) if pass_number < MAX_PASS_COUNT => {
                     tracing::info!(table.name, %error, "repeating the pass of a backup");
+                    if error.code == ErrorCode::DataCorrupted
+                        && tables.storage().may_have_lost_files().await?
+                    {
+                        let table = TableSelector::with_id(table.name, table_id);
+                        let version = tables.read_selected_head(table).await?.version;
+                        Box::pin(tables.index_history(table_id, version)).await?;
+                        tracing::warn!(table.name, version, %error, "a backup omits earlier versions");
+                        job.first_version = version;
+                    }
                 }
                 Err(PassError::Outdated(error) | PassError::Fatal(error)) => return Err(error),
             }
@@ -155,10 +167,13 @@ impl BackupJob<'_> {
         let sequence = self.series.create_sequence(&self.root, created_at).await?;
         let keys = read_keys(tables, &self.series.table, table_id).await?;
         let table = SavedTable::load(tables, tables.storage().clone(), table_id, &keys).await;
-        let table = table.map_err(|error| match error.code {
+        let mut table = table.map_err(|error| match error.code {
             ErrorCode::NotFound => PassError::Fatal(error),
             _ => PassError::Outdated(error),
         })?;
+        // The metadata of the omitted versions is copied, so they count for erasures.
+        let floor = table.state.floor;
+        table.omit_earlier_versions(self.first_version).await?;
         let head = table.build_head().await?;
 
         let files = self.list_missing_files(&table, previous.as_ref()).await?;
@@ -169,7 +184,7 @@ impl BackupJob<'_> {
         tables.storage().archive_revision(keys.revision).await?;
         let progress =
             self.feed.reload(tables).await?.send_takedowns(tables, SendMode::Forced).await?;
-        let erased_version = find_erased_version(&erasures, table_id, &head, table.state.floor);
+        let erased_version = find_erased_version(&erasures, table_id, &head, floor);
         let summary = Summary {
             sequence: Some(sequence),
             incarnation_id: tables.storage().read_writer_id().await?,
@@ -188,6 +203,7 @@ impl BackupJob<'_> {
             history_id: tables.storage().read_history_id().await?,
             segments: table.segments.values().cloned().collect(),
             files: table.list_files(),
+            first_version: self.first_version,
         };
         // A backup would replace another of the same second that has the same suffix.
         let id = format!("{}-{:016x}", created_at.format("%Y%m%dT%H%M%SZ"), rand::random::<u64>());

@@ -149,7 +149,9 @@ impl TableWriter {
                 tables.catalog().require_format_level(level, &feature).await?;
             }
             let copies = series.location.open_storage(tables.catalog().clone());
-            let table = SavedTable::load(tables, copies, series.table_id, &manifest.keys).await?;
+            let mut table =
+                SavedTable::load(tables, copies, series.table_id, &manifest.keys).await?;
+            table.omit_earlier_versions(manifest.first_version).await?;
             let restore = OpenRestore::open(tables, name, series, request).await?;
             let renaming = self.upload_copies(series, &table, &restore).await?;
             let (table_id, history_id) = (restore.record.table_id, manifest.history_id);

@@ -66,9 +66,7 @@ impl SavedTable {
         let (state, _) = table_log.read_state().await?;
         let (view, tags) = tokio::try_join!(table_log.read_view(), tables.read_tags(table_id))?;
         let base_version = view.collector.base_version;
-        let mut auxiliary_files = BTreeSet::from_iter(tables.list_history_files(table_id).await?);
-        let (mut checkpoints, mut segments, mut metadata_files) =
-            <(Vec<_>, Vec<_>, Vec<_>)>::default();
+        let (mut checkpoints, mut metadata_files) = (Vec::new(), Vec::new());
         for (&version, _) in view.checkpoints.range(..=base_version) {
             if (version == base_version || tags.iter().any(|tag| tag.version == version))
                 && let Some(record) =
@@ -76,8 +74,6 @@ impl SavedTable {
             {
                 let mut snapshot = record.read_snapshot(tables.storage()).await?;
                 snapshot.dropped_blobs = Default::default();
-                segments.extend(snapshot.list_segments());
-                auxiliary_files.extend(snapshot.list_auxiliary_files());
                 metadata_files.extend(record.list_base_files().chain(record.payload.get_file()));
                 checkpoints.push(snapshot);
             }
@@ -90,13 +86,8 @@ impl SavedTable {
             })
             .try_buffered(CONCURRENT_READ_COUNT);
         let log: Vec<_> = reads.boxed().try_collect().await?;
-        for (record, entry) in &log {
-            segments.extend(entry.added_segments.iter().cloned());
-            auxiliary_files.extend(entry.list_auxiliary_files());
-            metadata_files.extend(record.payload.get_file());
-        }
-        let segments = segments.into_iter().map(|segment| (segment.file.id, segment)).collect();
-        Ok(Self {
+        metadata_files.extend(log.iter().filter_map(|(record, _)| record.payload.get_file()));
+        let mut table = Self {
             tables,
             table_id,
             state,
@@ -104,10 +95,52 @@ impl SavedTable {
             base_version,
             checkpoints,
             log,
-            segments,
-            auxiliary_files,
+            segments: BTreeMap::new(),
+            auxiliary_files: BTreeSet::new(),
             metadata_files,
-        })
+        };
+        table.update_data_files().await?;
+        Ok(table)
+    }
+
+    /// Removes the versions before `first_version` that have no tag, and the data files that only they
+    /// need. The history must be indexed up to that version.
+    pub async fn omit_earlier_versions(&mut self, first_version: u64) -> Result<()> {
+        if first_version <= self.base_version {
+            return Ok(());
+        }
+        let is_tagged = |version| self.tags.iter().any(|tag| tag.version == version);
+        let (mut snapshot, mut entries) = (self.checkpoints.last().cloned(), Vec::new());
+        self.checkpoints.retain(|checkpoint| is_tagged(checkpoint.id.version));
+        let omitted_count = self.log.partition_point(|it| it.0.id.version <= first_version);
+        for (LogRecord { id, summary, .. }, entry) in self.log.drain(..omitted_count) {
+            entries.push((entry, summary));
+            if id.version == first_version || is_tagged(id.version) {
+                let entries = std::mem::take(&mut entries);
+                snapshot = Snapshot::replay_entries(self.table_id, snapshot, entries).await?;
+                self.checkpoints.extend(snapshot.clone().map(|it| Snapshot { id, ..it }));
+            }
+        }
+        (self.base_version, self.state.floor) =
+            (first_version, self.state.floor.max(first_version));
+        self.update_data_files().await
+    }
+
+    /// Sets `segments` and `auxiliary_files` to those of `checkpoints` and `log`.
+    async fn update_data_files(&mut self) -> Result<()> {
+        let mut files = BTreeSet::from_iter(self.tables.list_history_files(self.table_id).await?);
+        let mut segments = Vec::new();
+        for snapshot in &self.checkpoints {
+            segments.extend(snapshot.list_segments());
+            files.extend(snapshot.list_auxiliary_files());
+        }
+        for (_, entry) in &self.log {
+            segments.extend(entry.added_segments.iter().cloned());
+            files.extend(entry.list_auxiliary_files());
+        }
+        self.segments = segments.into_iter().map(|segment| (segment.file.id, segment)).collect();
+        self.auxiliary_files = files;
+        Ok(())
     }
 
     /// Lists all files but the packs.

@@ -95,6 +95,10 @@ pub(super) struct Manifest {
     pub segments: Vec<SegmentRef>,
     /// All files but the packs, which the segments' pack lists name.
     pub files: Vec<FileRef>,
+    /// The earlier versions without a tag are omitted, although `keys` describe them. Release 0.3.0
+    /// ignores this, and fails for a missing file.
+    #[serde(default)]
+    pub first_version: u64,
 }
 
 /// A [`Manifest`] that release 0.3.0 refuses, since it reads no level and would ignore new fields.
@@ -105,6 +109,7 @@ struct ManifestWithLevel {
     history_id: Option<u64>,
     segments: Vec<SegmentRef>,
     files: Vec<FileRef>,
+    first_version: u64,
 }
 
 #[derive(Clone)]
@@ -267,10 +272,22 @@ impl Series {
         if manifest.format_level < Some(FormatLevel::RELEASE_0_3_1) {
             return self.write_record(MANIFESTS, backup_id, &manifest).await;
         }
-        let Manifest { format_level, keys: keys_with_level, history_id, segments, files } =
-            manifest;
-        let record =
-            ManifestWithLevel { format_level, keys_with_level, history_id, segments, files };
+        let Manifest {
+            format_level,
+            keys: keys_with_level,
+            history_id,
+            segments,
+            files,
+            first_version,
+        } = manifest;
+        let record = ManifestWithLevel {
+            format_level,
+            keys_with_level,
+            history_id,
+            segments,
+            files,
+            first_version,
+        };
         self.write_record(MANIFESTS, backup_id, &record).await
     }
 
