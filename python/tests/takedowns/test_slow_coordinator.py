@@ -4,6 +4,7 @@ import itertools
 import signal
 import threading
 import time
+from collections import deque
 from contextlib import contextmanager
 
 import pytest
@@ -82,6 +83,28 @@ def count_takedowns_on(node, table):
     return sum_metric(node.http_url, "pinrank_commit_group_writes_sum") - first_count
 
 
+def wait_until_takedowns_avoid(node, table):
+    """Wait until `node` has committed under half of the last takedowns that it has routed.
+
+    On a busy machine, failed probes also move writes. So a takedown during a failover does not count.
+    """
+    samples = deque(maxlen=TAKEDOWN_COUNT)
+
+    def read_counts():
+        names = ("pinrank_commit_failovers_total", "pinrank_commit_group_writes_sum")
+        return [sum_metric(node.http_url, name) for name in names]
+
+    def add_sample():
+        first_failover_count, first_write_count = read_counts()
+        table.take_down([next(TAKEDOWN_IDS)])
+        failover_count, write_count = read_counts()
+        if failover_count == first_failover_count:
+            samples.append(write_count > first_write_count)
+        return len(samples) == TAKEDOWN_COUNT and sum(samples) < TAKEDOWN_COUNT / 2
+
+    wait_until(add_sample)
+
+
 def test_takedowns_leave_a_slow_coordinator_that_compacts(cluster):
     slow_node, fast_node = cluster.coordinators
     client = cluster.connect_client(fast_node)
@@ -120,5 +143,5 @@ def test_slow_coordinator_keeps_only_the_takedowns_of_the_table_that_it_loads(cl
 
     with repeat_in_background(cluster, upsert_row, 8), slow_down_node(cluster, slow_node):
         wait_until(lambda: count_takedowns_on(fast_node, idle_table) >= TAKEDOWN_COUNT)
-        # On a busy machine, failed probes also move writes, so commits do not show this.
         wait_until(lambda: list_busy_tables() == ["loaded"])
+        wait_until_takedowns_avoid(fast_node, loaded_table)
