@@ -21,7 +21,7 @@ Each node decides its own verdict, and publishes it in its member record. [The m
 | Does slowness move duties? | No, only takedowns | The first version of the delay levels did, and a load then moved its own compactions |
 | Beside 0.3.0? | Ranked duties ignore verdicts; elections need no agreement | Disagreeing: a new node would pass a table to an old one that passes it back, so nobody would maintain it. Waiting for `upgrade finalize`: the controller's resignation worked in 0.3.0 |
 
-`check_upload_access` stays, although the proposal deleted it. Workers accept uploads too and have no verdict, and it works beside 0.3.0. The probes of 100 ms that fail single requests over also stay.
+`check_upload_access` stays, although the proposal deleted it. Workers accept uploads too and [have no verdict](bugs/worker-without-store-keeps-work.md), and it works beside 0.3.0. The probes of 100 ms that fail single requests over also stay.
 
 **Wrong guess:** that the controller's substitute would suffice for a search node without the store. The node still answered pings, so commits waited for its loads, and requests preferred it to the substitute. Coordinators now
 treat it like a node whose membership has ended.
@@ -38,7 +38,7 @@ treat it like a node whose membership has ended.
 
 In 30 later runs, at load averages of 100 to 330 on 32 cores, the median was 10.0 s and the maximum 49.8 s; 8 took over 15 s. A [round without the peer's reply](bugs/silent-peer-restarts-the-count-of-a-loss.md) restarted the count then, which suffices to explain them. The test fails for a duty that it does not list, and for an election that is no duty.
 
-**Cost.** Every 2 s, each coordinator sends 6 empty calls, and each coordinator and search node reads one small object of the store. The catalog is written only when a verdict changes: three times for a fault and its repair.
+**Cost.** Every 2 s, each coordinator sends 6 [small calls](bugs/probes-miss-large-packet-loss.md), and each coordinator and search node reads one small object of the store. The catalog is written only when a verdict changes: three times for a fault and its repair.
 
 **Noise.** 10 coordinators, 8 search nodes and 50 workers ran on four cores for 100 s, with counts, takedowns and upserts. Three workers and one search node were stopped at any time, for 0.2 to 12 s each, 75 times in all.
 No verdict changed, no duty moved and no request failed. One run; it has not run on separate machines.

@@ -30,10 +30,14 @@ pub use pinrank_core::api::Role;
 pub use reference_grant::ReferenceGrant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use server::{Acceptor, ReplySender, Router, RpcServer};
+pub use server::{Acceptor, ReplySender, Router, RpcServer, is_unserved_error};
 pub use tls::{ClientTls, ServerTls};
 pub use token_limits::TokenLimits;
 pub use transport::{Stream, TCP_USER_TIMEOUT, bind_listener, connect_socket, get_socket};
+
+/// Each health probe carries this in both directions. It exceeds an Ethernet frame, so that the probe
+/// fails on a path that drops full packets, and it fits in the 4 KiB of headers that proxies allow.
+pub const PROBE_PADDING: &[u8] = &[b'x'; 2500];
 
 /// A message that starts a call. [`codec`] lists the ways in which it and its reply may change.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -16,7 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::disk::{LastRefusal, OpenDirectory, Space, ThreadLimit};
-use crate::store::StoreComparison;
+use crate::store::{Store, StoreComparison};
+use crate::store_loss::{STEP_TIMEOUT, StoreLossState};
 use crate::{StoreLocation, controller, metrics};
 
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -64,6 +65,7 @@ pub(crate) struct HealthState {
     store_error: Mutex<Option<Error>>,
     /// Whether no other node has yet confirmed that it uses the same copy of the store.
     pub is_store_unverified: AtomicBool,
+    pub store_loss: StoreLossState,
     threads: ThreadLimit<4>,
 }
 
@@ -149,14 +151,27 @@ pub(crate) async fn run_probes(context: Arc<Context>) {
 
 async fn probe_stores(context: &Context) -> Result<()> {
     if let Some(store) = &context.store {
-        let outcome = verify_shared_store(context)
-            .await
-            .and(store.probe_access(context.is_coordinator).await);
+        let outcome = verify_shared_store(context).await.and(probe_own_store(context, store).await);
         outcome.map_err(|error| {
             error.with_context(format_args!("--store {}", context.config.store))
         })?;
     }
     context.references.probe_buckets().await
+}
+
+async fn probe_own_store(context: &Context, store: &Store) -> Result<()> {
+    let has_probe_failed = &context.health.store_loss.has_probe_failed;
+    let mut probe = pin!(store.probe_access(context.is_coordinator));
+    let outcome = match timeout(STEP_TIMEOUT, &mut probe).await {
+        Ok(outcome) => outcome,
+        Err(_) => {
+            has_probe_failed.store(true, Ordering::Relaxed);
+            probe.await
+        }
+    };
+    let has_failed = outcome.as_ref().is_err_and(|error| error.code != ErrorCode::Overloaded);
+    has_probe_failed.store(has_failed, Ordering::Relaxed);
+    outcome
 }
 
 /// Fails if this node's store is a copy of the other nodes'. Nodes that start together cannot find

@@ -29,6 +29,7 @@ mod status;
 mod storage;
 mod store;
 mod store_check;
+mod store_loss;
 mod stranded;
 mod tombstone;
 mod upload;

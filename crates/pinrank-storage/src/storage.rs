@@ -212,6 +212,7 @@ impl Storage {
         controller::add_routes(&self.context, router);
         caches::add_routes(&self.context, router);
         references::add_routes(&self.context, router);
+        crate::store_loss::add_routes(&self.context, router);
     }
 
     /// Has deleted files removed from `cache` from now on, also those that it holds already.

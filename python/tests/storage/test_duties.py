@@ -2,7 +2,6 @@
 
 import time
 
-import psutil
 import pytest
 import requests
 
@@ -16,7 +15,7 @@ from support.duties import (
     set_store_partition,
     start_linked_node,
 )
-from support.link_proxy import LinkProxy
+from support.link_proxy import ProcessFilter
 from support.role_cluster import RoleCluster, is_ready
 from support.s3 import S3
 
@@ -27,32 +26,6 @@ ELECTED_DUTIES = {"search-assignment": 1, "archive": 1}
 CATALOG_ELECTIONS = {"clock", "history"}
 # A verdict takes four rounds of 2 s.
 OBSERVATION_SECONDS = 11
-
-
-class ProcessFilter(LinkProxy):
-    """Holds back all data, except that of `allowed_nodes` if this is not None."""
-
-    allowed_nodes = None
-
-    def is_blocked(self, client_address):
-        while (nodes := self.allowed_nodes) is not None and not any(
-            self.is_connection_of(node, client_address) for node in nodes
-        ):
-            time.sleep(0.2)
-        return False
-
-    def is_connection_of(self, node, client_address):
-        # A listing can miss a connection, which the node then replaces after a failed ping.
-        if (key := (node, client_address)) not in self.verdicts:
-            self.verdicts[key] = any(
-                (connection.laddr, connection.raddr) == (client_address, self.server_address)
-                for connection in psutil.Process(node.process.pid).net_connections("tcp4")
-            )
-        return self.verdicts[key]
-
-    def __exit__(self, *exception_info):
-        self.allowed_nodes = None
-        super().__exit__(*exception_info)
 
 
 @pytest.fixture

@@ -24,7 +24,8 @@ class LinkHandler(socketserver.BaseRequestHandler):
     def copy_bytes(self, source, destination):
         with suppress(OSError):
             while chunk := source.recv(CHUNK_BYTES):
-                if self.server.is_blocked(self.client_address):
+                is_small = len(chunk) <= self.server.max_packet_bytes[destination is self.request]
+                if not is_small and self.server.is_blocked(self.client_address):
                     break
                 if destination is self.request and (rate := self.server.reply_bytes_per_second):
                     time.sleep(len(chunk) / rate)
@@ -46,6 +47,8 @@ class LinkProxy(socketserver.ThreadingTCPServer):
         # The connections of this process are closed as soon as they carry data.
         self.blocked_process_id = None
         self.verdicts = {}
+        # A blocked connection still passes chunks of this size, to the server and from it.
+        self.max_packet_bytes = (0, 0)
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -66,3 +69,29 @@ class LinkProxy(socketserver.ThreadingTCPServer):
                     for connection in connections
                 )
         return self.verdicts.get(client_address, True)
+
+
+class ProcessFilter(LinkProxy):
+    """Holds back all data, except that of `allowed_nodes` if this is not None."""
+
+    allowed_nodes = None
+
+    def is_blocked(self, client_address):
+        while (nodes := self.allowed_nodes) is not None and not any(
+            self.is_connection_of(node, client_address) for node in nodes
+        ):
+            time.sleep(0.2)
+        return False
+
+    def is_connection_of(self, node, client_address):
+        # A listing can miss a connection, which the node then replaces after a failed ping.
+        if (key := (node, client_address)) not in self.verdicts:
+            self.verdicts[key] = any(
+                (connection.laddr, connection.raddr) == (client_address, self.server_address)
+                for connection in psutil.Process(node.process.pid).net_connections("tcp4")
+            )
+        return self.verdicts[key]
+
+    def __exit__(self, *exception_info):
+        self.allowed_nodes = None
+        super().__exit__(*exception_info)

@@ -199,6 +199,13 @@ async fn read_request(
     Ok((frame, Some(permit)))
 }
 
+const UNSERVED_MESSAGE: &str = "this node has no role that serves";
+
 fn create_unserved_error(name: &str) -> Error {
-    Error::unavailable(format!("this node has no role that serves '{name:.64}'"))
+    Error::unavailable(format!("{UNSERVED_MESSAGE} '{name:.64}'"))
+}
+
+/// Returns whether a call has failed because the node, of any release, lacks its method.
+pub fn is_unserved_error(error: &Error) -> bool {
+    error.message.contains(UNSERVED_MESSAGE)
 }

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use pinrank_catalog::{NodeInfo, Roles};
 use pinrank_rpc::policy::PeerState;
-use pinrank_rpc::{Request, Router};
+use pinrank_rpc::{PROBE_PADDING, Request, Router, is_unserved_error};
 use pinrank_storage::StoreAccess;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -62,7 +63,7 @@ pub(super) struct Comparison {
     pub silent_round_count: Option<u32>,
 }
 
-/// Does nothing. Unlike a ping, it makes no coordinator read the catalog.
+/// Returns its payload. Unlike a ping, it makes no coordinator read the catalog.
 #[derive(Serialize, Deserialize)]
 struct ProbeLink {}
 
@@ -108,7 +109,7 @@ impl Prober {
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        router.add(|ProbeLink {}| std::future::ready(Ok(())));
+        router.add_with_payload(|ProbeLink {}, padding| std::future::ready(Ok(((), padding))));
         let prober = self.clone();
         router.add(move |CompareHealth { dependencies }| {
             let prober = prober.clone();
@@ -176,19 +177,27 @@ impl Prober {
     }
 
     /// Any reply counts, also that to another call on a saturated link, and an earlier release's refusal.
+    /// Early ones do not: they precede the dropped packet that stalls the connection.
     async fn probe_link(&self, address: &str) -> bool {
         let start_time = Instant::now();
         let (rpc_client, late_reply_times) =
             (self.context.rpc_client.clone(), self.late_reply_times.clone());
         let target = address.to_owned();
         let call = tokio::spawn(async move {
-            let outcome = rpc_client.call(&target, &ProbeLink {}, LATE_REPLY_TIMEOUT).await;
+            let padding = Bytes::from_static(PROBE_PADDING);
+            let call =
+                rpc_client.call_with_payload(&target, &ProbeLink {}, padding, LATE_REPLY_TIMEOUT);
+            let outcome = call.await;
             if outcome.is_ok() && start_time.elapsed() > PROBE_TIMEOUT {
                 late_reply_times.lock().insert(target, Instant::now());
             }
+            outcome.err().is_none_or(|error| is_unserved_error(&error))
         });
-        timeout(PROBE_TIMEOUT, call).await.ok();
-        let has_replied = self.context.rpc_client.has_replied_since(address, start_time);
+        if let Ok(Ok(true)) = timeout(PROBE_TIMEOUT, call).await {
+            return true;
+        }
+        let min_reply_time = start_time + start_time.elapsed().min(PROBE_TIMEOUT) / 2;
+        let has_replied = self.context.rpc_client.has_replied_since(address, min_reply_time);
         if !has_replied {
             self.context.rpc_client.mark_suspect(address);
         }

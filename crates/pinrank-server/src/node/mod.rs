@@ -122,7 +122,7 @@ impl Node {
         if config.roles.fetch {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
-            worker_sample::add_worker_routes(&mut router);
+            worker_sample::add_worker_routes(&mut router, storage.clone());
         }
         let (mut search, mut local_router) = (None, Router::new());
         if let Some(search_config) = search_config {

@@ -3,11 +3,14 @@
 use std::future::ready;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pinrank_catalog::Membership;
+use pinrank_core::Error;
 use pinrank_rpc::load::SampleWorkers;
-use pinrank_rpc::{Request, Router, RpcClient};
+use pinrank_rpc::{PROBE_PADDING, Request, Router, RpcClient};
+use pinrank_storage::Storage;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Succeeds only on a worker of the caller's catalog, like any call between nodes. A copy of a
 /// catalog lists the original's workers, which would commit a client's write in the original.
+/// It also fails on a worker that may have lost the store. The reply repeats the payload.
 #[derive(Serialize, Deserialize)]
 struct CheckCaller;
 
@@ -25,8 +29,13 @@ impl Request for CheckCaller {
     type Response = ();
 }
 
-pub(super) fn add_worker_routes(router: &mut Router) {
-    router.add(|CheckCaller| ready(Ok(())));
+pub(super) fn add_worker_routes(router: &mut Router, storage: Storage) {
+    router.add_with_payload(move |CheckCaller, padding| {
+        ready(match storage.has_store_probe_failed() {
+            true => Err(Error::unavailable("this worker's last probe of the store has failed")),
+            false => Ok(((), padding)),
+        })
+    });
 }
 
 pub(super) fn add_routes(router: &mut Router, membership: Membership, rpc_client: RpcClient) {
@@ -37,7 +46,10 @@ pub(super) fn add_routes(router: &mut Router, membership: Membership, rpc_client
         let checks = FuturesUnordered::from_iter(sample.map(|node| {
             let (rpc_client, address) = (rpc_client.clone(), node.address.clone());
             async move {
-                let outcome = rpc_client.call(&address, &CheckCaller, CHECK_TIMEOUT).await;
+                let padding = Bytes::from_static(PROBE_PADDING);
+                let call =
+                    rpc_client.call_with_payload(&address, &CheckCaller, padding, CHECK_TIMEOUT);
+                let outcome = call.await;
                 outcome.is_ok().then_some(address)
             }
         }));

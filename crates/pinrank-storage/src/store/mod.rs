@@ -63,6 +63,8 @@ const DELETION_BATCH_LENGTH: usize = 256;
 const CONCURRENT_DELETION_COUNT: usize = 10;
 /// The buffers of cancelled writes are outside their callers' memory budgets.
 const MAX_CANCELLED_WRITE_BYTES: usize = 64 << 20;
+/// It exceeds a jumbo frame, so that a write probe fails wherever the path's MTU fails uploads.
+const WRITE_PROBE_CONTENTS: &[u8] = &[0; 10_000];
 /// The S3 error codes for refused credentials that have status 400 instead of 401 or 403.
 const TOKEN_ERROR_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -209,8 +211,8 @@ impl Store {
         }
         if self.directory.is_none() && self.has_write_error() {
             let nonce = rand::random();
-            self.record_write(self.write_probe(nonce).await)?;
-            // A probe that remains is an empty object.
+            self.record_write(self.write_probe(nonce, WRITE_PROBE_CONTENTS).await)?;
+            // A probe that remains is a small object.
             let _ = self.delete_probe(nonce).await;
         }
         self.probe_reads().await
@@ -221,10 +223,15 @@ impl Store {
         self.write_error.lock().is_some()
     }
 
-    /// Fails unless the store serves reads.
+    /// Fails unless the store serves reads, also in packets of the full size.
     pub async fn probe_reads(&self) -> Result<()> {
         if let Some(directory) = &self.directory {
             return directory.verify_mount().await;
+        }
+        if let Some(versions) = &self.versions
+            && versions.client.read_with_padding(&versions.add_prefix(IDENTITY_PATH.into())).await?
+        {
+            return Ok(());
         }
         let identity = self.read_object(IDENTITY_PATH).await?;
         identity.map(drop).ok_or_else(|| Error::unavailable(format!("{IDENTITY_PATH} is missing")))

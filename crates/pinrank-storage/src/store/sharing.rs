@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
 use pinrank_catalog::{Catalog, Membership, NodeInfo};
 use pinrank_core::{Error, NodeId, Result};
 use pinrank_rpc::RpcClient;
@@ -47,7 +47,7 @@ impl Store {
             return Ok(StoreComparison::NoPeers);
         }
         let (nonce, mut outcome) = (rand::random(), Ok(StoreComparison::Unknown));
-        if timeout(STEP_TIMEOUT, self.write_probe(nonce)).await == Ok(Ok(())) {
+        if timeout(STEP_TIMEOUT, self.write_probe(nonce, &[])).await == Ok(Ok(())) {
             outcome = ask_peers(rpc_client, &peers, nonce).await;
         }
         // A probe that remains is an empty object.
@@ -60,12 +60,12 @@ impl Store {
         self.verify_mount().await.map(|()| is_found)
     }
 
-    pub(super) async fn write_probe(&self, nonce: u64) -> Result<()> {
+    pub(super) async fn write_probe(&self, nonce: u64, contents: &'static [u8]) -> Result<()> {
         if let Some(directory) = &self.directory {
-            let write = directory.write_object(get_probe_path(nonce).into(), PutPayload::new());
+            let write = directory.write_object(get_probe_path(nonce).into(), contents.into());
             return self.limit_wait(write).await?;
         }
-        let outcome = self.objects.put(&get_probe_path(nonce), PutPayload::new()).await;
+        let outcome = self.objects.put(&get_probe_path(nonce), contents.into()).await;
         outcome.map(drop).map_err(convert_error)
     }
 

@@ -45,7 +45,7 @@ struct Version {
 }
 
 pub(crate) struct ObjectVersions {
-    client: SignedClient,
+    pub(super) client: SignedClient,
     prefix: Path,
     pub(super) replaced_version_lock: Arc<Mutex<()>>,
 }
@@ -217,7 +217,7 @@ impl ObjectVersions {
         Err(create_status_error(&format!("DeleteObject for a version of {path}"), &response))
     }
 
-    fn add_prefix(&self, path: Path) -> Path {
+    pub(super) fn add_prefix(&self, path: Path) -> Path {
         self.prefix.parts().chain(path.parts()).collect()
     }
 }

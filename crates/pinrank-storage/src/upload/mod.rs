@@ -33,6 +33,7 @@ use self::replicate::HedgeDelays;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
 use crate::disk::WritePurpose;
 use crate::store::{InterruptionFlag, Store};
+use crate::store_loss::wait_for_local_loss;
 use crate::{FileContents, UploadKind, metrics, placement, tombstone};
 
 /// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
@@ -161,7 +162,8 @@ impl Upload {
 
     /// The write continues if this call is cancelled, because only its end shows that it can create
     /// no file after the upload's tombstones. An S3 request beyond the store's limit on cancelled
-    /// writes is aborted instead, and recorded as interrupted.
+    /// writes is aborted instead, and recorded as interrupted. So is one of a node that has lost the
+    /// store, unlike another coordinator. For a directory, that ends only this call.
     async fn write_to_store(
         &self,
         store: Store,
@@ -170,7 +172,8 @@ impl Upload {
     ) -> Result<()> {
         store.admit_write().await;
         let has_unrecorded_interruption = self.store_writes.clone().read_owned().await;
-        let (catalog, kind) = (self.context.catalog.clone(), self.kind);
+        let (context, kind) = (self.context.clone(), self.kind);
+        let is_abortable = store.directory.is_none();
         let (_cancellation_guard, cancellation) = oneshot::channel::<()>();
         let write = tokio::spawn(async move {
             let interruption = InterruptionFlag::default();
@@ -184,16 +187,21 @@ impl Upload {
                     (outcome, interruption.is_set())
                 }
                 error = abort => (Err(error), true),
+                error = wait_for_local_loss(&context), if is_abortable => (Err(error), true),
             };
             if !is_interrupted {
                 return outcome;
             }
             let record = InterruptedUpload::create_record(file_id.upload_id());
-            let result = catalog.transact_idempotent(Transaction::new([], [record])).await;
+            let result = context.catalog.transact_idempotent(Transaction::new([], [record])).await;
             has_unrecorded_interruption.fetch_or(result.is_err(), Ordering::SeqCst);
             outcome.and(result.map(drop))
         });
-        write.await.map_err(Error::internal)?
+        tokio::select! {
+            biased;
+            outcome = write => outcome.map_err(Error::internal)?,
+            error = wait_for_local_loss(&self.context), if !is_abortable => Err(error),
+        }
     }
 
     /// Checks the objects that the `values` of a reference column name. Returns the record of each,

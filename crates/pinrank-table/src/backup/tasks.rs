@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::TableWriter;
 
-/// Pings detect a failed worker long before.
+/// Probes detect a failed worker long before.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const TASKS_PER_WORKER: usize = 2;
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -110,20 +110,28 @@ impl TableWriter {
         loads: &Mutex<HashMap<String, usize>>,
     ) -> Result<R::Response> {
         let (client, mut failed_addresses) = (&self.context.rpc_client, Vec::new());
+        let storage = self.context.tables.storage();
         loop {
+            let workers = self.list_backup_workers();
             let address = {
                 let mut loads = loads.lock();
-                let address = self.list_backup_workers().into_iter().min_by_key(|address| {
+                let address = workers.iter().cloned().min_by_key(|address| {
                     let load = loads.get(address).copied().unwrap_or(0);
-                    (failed_addresses.contains(address), client.is_suspect(address), load)
+                    let is_avoided =
+                        client.is_suspect(address) || storage.is_worker_excluded(address);
+                    (failed_addresses.contains(address), is_avoided, load)
                 });
                 let address = address.ok_or_else(|| Error::unavailable("no fetch worker runs"))?;
                 *loads.entry(address.clone()).or_default() += 1;
                 address
             };
+            let call = async {
+                storage.check_worker(&address, &workers).await?;
+                client.call(&address, &task, CALL_TIMEOUT).await
+            };
             let outcome = tokio::select! {
-                outcome = client.call(&address, &task, CALL_TIMEOUT) => outcome,
-                error = client.wait_for_failed_ping(&address) => Err(error),
+                outcome = call => outcome,
+                error = storage.wait_for_lost_worker(&address, &workers) => Err(error),
             };
             loads.lock().entry(address.clone()).and_modify(|load| *load -= 1);
             match outcome {

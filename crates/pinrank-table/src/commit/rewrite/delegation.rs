@@ -4,6 +4,7 @@
 //! a takedown for the head, and the IDs of the new segments stay known there.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -26,8 +27,10 @@ use crate::{PayloadFormat, SegmentRef, Snapshot};
 
 /// A smaller rewrite is not worth the calls.
 const MIN_DELEGATED_BYTES: u64 = 8 << 20;
-/// Covers the rewrite and its commit. Pings detect a failed worker long before.
+/// Covers the rewrite and its commit. Probes detect a failed worker long before.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The workers that are checked before a rewrite runs on the coordinator.
+const MAX_CHECKED_WORKER_COUNT: usize = 3;
 
 /// Positions in each of some segments.
 type Positions = Vec<(FileId, RoaringBitmap)>;
@@ -104,15 +107,31 @@ impl TableWriter {
         std::future::pending().await
     }
 
-    /// Returns the workers that answer and have no other role. Concurrent rewrites on nodes that
-    /// also search raised the searches' p99 twentyfold.
+    /// Returns the workers that answer, reach the store and have no other role. Concurrent rewrites
+    /// on nodes that also search raised the searches' p99 twentyfold.
     pub(crate) fn list_rewriters(&self) -> Vec<NodeInfo> {
         let mut nodes = self.context.membership.get_nodes().to_vec();
         nodes.retain(|node| {
             node.roles == Roles { fetch: true, ..Roles::default() }
                 && !self.context.rpc_client.is_suspect(&node.address)
+                && !self.context.tables.storage().is_worker_excluded(&node.address)
         });
         nodes
+    }
+
+    /// Returns the next worker in turn that is not worse than this node, its substitute.
+    async fn select_rewriter(&self) -> Option<NodeInfo> {
+        let local_address = slice::from_ref(&self.context.membership.local_node().address);
+        for _ in 0..MAX_CHECKED_WORKER_COUNT {
+            let mut workers = self.list_rewriters();
+            let turn = self.next_rewriter_index.fetch_add(1, Ordering::Relaxed);
+            let worker = workers.swap_remove(turn.checked_rem(workers.len())?);
+            match self.context.tables.storage().check_worker(&worker.address, local_address).await {
+                Ok(()) => return Some(worker),
+                Err(error) => tracing::warn!(%error, "a worker gets no rewrites"),
+            }
+        }
+        None
     }
 
     /// Returns copies of `rows` that a worker wrote, or `None` if this node must write them itself.
@@ -125,12 +144,10 @@ impl TableWriter {
     ) -> Option<Vec<CopiedSegment>> {
         let Transform::MoveBlobs { packs } = transform else { return None };
         let byte_count: u64 = rows.iter().map(|rows| rows.entry.segment.memory_bytes).sum();
-        let workers = self.list_rewriters();
-        if workers.is_empty() || byte_count < MIN_DELEGATED_BYTES && packs.is_empty() {
+        if byte_count < MIN_DELEGATED_BYTES && packs.is_empty() {
             return None;
         }
-        let worker =
-            &workers[self.next_rewriter_index.fetch_add(1, Ordering::Relaxed) % workers.len()];
+        let worker = self.select_rewriter().await?;
         let mut sources = Vec::from_iter(rows.iter().map(|rows| rows.entry.clone()));
         sources.sort_by_key(|entry| entry.segment.file.id);
         let request = RewriteRows {
@@ -166,13 +183,15 @@ impl TableWriter {
             let forward_reply = |reply, _| drop(sender.take().map(|sender| sender.send(reply)));
             rpc_client.call_streaming(&worker_address, &request, CALL_TIMEOUT, forward_reply).await
         }));
+        let storage = self.context.tables.storage();
+        let local_address = slice::from_ref(&self.context.membership.local_node().address);
         let (ticket, segments) = tokio::select! {
             Ok(reply) = receiver => reply,
             outcome = &mut call => {
                 outcome.map_err(Error::internal)??;
                 return Err(Error::internal("the worker closed its upload before the commit"));
             }
-            error = self.context.rpc_client.wait_for_failed_ping(address) => return Err(error),
+            error = storage.wait_for_lost_worker(address, local_address) => return Err(error),
         };
         let copies =
             segments.into_iter().map(|WrittenSegment { segment, ids, sources, new_packs }| {
