@@ -86,7 +86,7 @@ def count_takedowns_on(node, table):
 def wait_until_takedowns_avoid(node, table):
     """Wait until `node` has committed under half of the last takedowns that it has routed.
 
-    On a busy machine, failed probes also move writes. So a takedown during a failover does not count.
+    On a busy machine, failed probes also move writes. So takedowns during a failover are ignored.
     """
     samples = deque(maxlen=TAKEDOWN_COUNT)
 
