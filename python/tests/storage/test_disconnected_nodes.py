@@ -13,7 +13,6 @@ from support.data import PHOTOS, create_table, generate_photos, generate_vectors
 from support.duties import (
     MEMBER_TTL_OPTION,
     create_ranked_table,
-    read_duties,
     set_store_partition,
     start_linked_node,
 )
@@ -196,6 +195,5 @@ def test_drain_finishes_while_the_storage_controller_reaches_no_worker(tmp_path)
         for proxy in proxies:
             proxy.blocked_process_id = controller.process.pid
         assert table.scan(columns=["image"]).to_arrow().num_rows == 600
-        wait_until(lambda: read_duties(other)["storage"])
         client.drain_node(workers[0].get_id(client))
         assert cluster.run_wait_replicated(other, 15), client.get_status()["problems"]

@@ -120,7 +120,7 @@ impl RemoveNodeCommand {
 
 /// Keeps what the wait lacks in `blockers`, and prints each change once the wait has become long.
 async fn wait_until_replicated(client: &Client, blockers: &mut Vec<String>) -> Result<Value> {
-    let (start_time, mut interval, mut printed) = (Instant::now(), MIN_POLL_INTERVAL, Vec::new());
+    let (start_time, mut printed) = (Instant::now(), Vec::new());
     loop {
         let wait_duration = start_time.elapsed();
         match client.call_action(&GetClusterStatus {}).await {
@@ -137,8 +137,8 @@ async fn wait_until_replicated(client: &Client, blockers: &mut Vec<String>) -> R
             eprintln!("waiting: {}", blockers.join("; "));
             printed.clone_from(blockers);
         }
-        sleep(interval).await;
-        interval = MAX_POLL_INTERVAL.min(interval * 2);
+        // A longer interval could leave much of a timeout without a poll.
+        sleep((wait_duration / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
     }
 }
 
