@@ -1,5 +1,6 @@
 //! Runs the parts of a message concurrently, and answers those that end together in one reply.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -50,8 +51,10 @@ pub(crate) fn add_part_route<S, O, F>(
         };
         let mut running = FuturesUnordered::from_iter(parts.into_iter().enumerate().map(run_part));
         async move {
+            let mut next_results = Vec::new();
             loop {
-                let mut results = Vec::with_capacity(remaining_count);
+                let mut results = std::mem::take(&mut next_results);
+                results.reserve(remaining_count - results.len());
                 collect_results(&*server, &mut running, &mut results, 1).await;
                 if results.is_empty() {
                     return Err(Error::invalid_argument("the message has no parts"));
@@ -65,7 +68,14 @@ pub(crate) fn add_part_route<S, O, F>(
                 if remaining_count == 0 {
                     return Ok((replies, payload));
                 }
-                sender.send_reply(replies, payload).await?;
+                // The other parts hold memory and locks, so they run while a coordinator reads nothing.
+                let mut sending = pin!(sender.send_reply(replies, payload));
+                let others = collect_results(&*server, &mut running, &mut next_results, usize::MAX);
+                tokio::select! {
+                    biased;
+                    outcome = &mut sending => outcome?,
+                    () = others => sending.await?,
+                }
             }
         }
     });

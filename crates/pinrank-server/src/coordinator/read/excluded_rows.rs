@@ -10,6 +10,7 @@ use pinrank_catalog::FormatLevel;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, FileId, Result, RowIds};
+use pinrank_search::scatter::SearchCluster;
 use pinrank_table::{
     BlocklistReader, BlocklistRecord, ExcludedRows, Pin, RowSource, Snapshot, SnapshotSelector,
     TableSelector, sort_ids,
@@ -35,6 +36,7 @@ impl Coordinator {
     /// are barred in that version. Returns the snapshot to read, unless it is that of `pin`.
     pub(super) async fn exclude_takedowns(
         &self,
+        search: &SearchCluster,
         pin: &Pin,
         request: &mut ReadRequest,
         reservation: &Reservation,
@@ -85,7 +87,7 @@ impl Coordinator {
             request.ids = Some(select_unbarred_ids(&bars, ids).await?);
             return Ok(None);
         }
-        let rows = self.find_barred_rows(snapshot, &bars).await?;
+        let rows = Self::find_barred_rows(search, snapshot, &bars).await?;
         if rows.is_empty() {
             return Ok(None);
         }
@@ -104,7 +106,7 @@ impl Coordinator {
 
     /// Returns the live rows of `snapshot` whose IDs are among `bars`.
     async fn find_barred_rows(
-        &self,
+        search: &SearchCluster,
         snapshot: &Snapshot,
         ExcludedBars { blocklist, versions, lifted_ids }: &ExcludedBars,
     ) -> Result<ExcludedRows> {
@@ -115,7 +117,7 @@ impl Coordinator {
         }
         let mut positions = HashMap::<FileId, RoaringBitmap>::new();
         while !ids.is_empty() {
-            let lookup = self.search.find_ids(snapshot, &[], &ids);
+            let lookup = search.find_ids(snapshot, &[], &ids);
             let (rows, next_ids) = tokio::try_join!(lookup, read_ids(blocklist, &mut range))?;
             ids = next_ids;
             for (_, address) in rows {

@@ -97,7 +97,7 @@ impl Coordinator {
         }
         request.convert_ids(snapshot.schema.id_type())?;
         let remaining_rows =
-            self.exclude_takedowns(&pin, &mut request, &reservation).boxed().await?;
+            self.exclude_takedowns(&search, &pin, &mut request, &reservation).boxed().await?;
         let snapshot = remaining_rows.unwrap_or(snapshot);
         // A speculation reads the latest version, which has no barred row.
         let mut barred_rows = BarredRows::load(caller, &pin).await?;
