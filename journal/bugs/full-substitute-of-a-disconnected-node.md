@@ -8,7 +8,8 @@
 
 **Fix.** The substitute is still assigned, but preloads only what fills it to 90%. It loads the rest on demand, which evicts none of its own segments. Assigning no substitute was rejected: the first write to such a shard would then stop all searches of its table.
 
-Such a substitute no longer waits 15 s for further nodes. Without one, a search of new rows waits for the disconnected node's load, which fails only after 40 s.
+Such a substitute no longer waits 15 s for further nodes. The new test then still took 55 s: in the 2 s before the assignment, a search of new rows waited for the disconnected node's load,
+which fails only after 40 s. It now waits for the substitute.
 
 One run each, on a busy machine, with two nodes of 94 MB in one group and 129 MB of rows:
 

@@ -166,7 +166,9 @@ def test_substitute_for_a_search_node_without_the_store_keeps_within_its_memory(
     # Only the substitute can load the new rows, so these searches need it for every shard.
     for table in tables:
         table.upsert({"id": [len(vectors)], "embedding": -vectors[:1]})
-        assert table.search(-vectors[0], k=1).to_arrow()["id"].to_pylist() == [len(vectors)]
+        # A search that waits for the owner's load takes 40 s.
+        result = s3_cluster.call_with_timeout(lambda t=table: t.search(-vectors[0]).to_arrow(), 35)
+        assert result["id"][0].as_py() == len(vectors)
     status = substitute.find_status(client)["status"]["search"]
     assert status["required_bytes"] <= status["budget_bytes"]
 

@@ -241,6 +241,11 @@ impl NodeChooser<'_> {
         {
             return Ok(None);
         }
+        // A disconnected owner that lacks a segment cannot load it, and is about to get a substitute.
+        let owner = owner.filter(|&(index, _)| {
+            !(self.routes.is_disconnected[index]
+                && history.clone().any(|attempt| attempt.found_loading(shard)))
+        });
         let target =
             self.choose_among(shard_index, self.routes.list_holders(shard)).filter(is_reachable);
         if let Some(choice) = target.map(|(index, _)| (index, Availability::Loading)).or(owner) {
