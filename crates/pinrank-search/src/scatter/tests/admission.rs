@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use itertools::Itertools;
 use pinrank_core::{ErrorCode, Result, RowIds, TokenId};
 use pinrank_rpc::{Request, Router};
 use pinrank_table::{RowCondition, RowSource};
+use tokio::time::timeout;
 
 use crate::node::admission::tests::create_flow;
 use crate::placement::GetNodeReport;
@@ -17,7 +18,7 @@ use crate::protocol::aggregation::AggregateRows;
 use crate::protocol::capacity::{GetCapacity, ReleaseSegments};
 use crate::protocol::*;
 use crate::scatter::{RankRequest, SearchCluster};
-use crate::testing::cluster::{TestCluster, TestNode, create_config, wait_until};
+use crate::testing::cluster::{TEST_TIMEOUT, TestCluster, TestNode, create_config, wait_until};
 use crate::testing::table::{TestTable, list_live_rows};
 use crate::{Aggregation, Grouping, SearchConfig};
 
@@ -172,7 +173,9 @@ async fn every_kind_of_part_waits_for_its_memory_without_delaying_another_token(
             assert_eq!(admission.count_waiters(), 3, "{kind:?}");
             drop(permits);
         };
-        let (outcomes, ()) = tokio::join!(flood, send_other_requests);
+        let (outcomes, ()) = timeout(4 * TEST_TIMEOUT, join(flood, send_other_requests))
+            .await
+            .unwrap_or_else(|_| panic!("{kind:?} waited for the memory of another token"));
         assert!(outcomes.iter().all(Result::is_ok), "{kind:?}: {outcomes:?}");
         wait_until(|| admission.count_reserved_bytes() == 0).await;
         admission.take_peak_bytes();
