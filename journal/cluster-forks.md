@@ -14,7 +14,7 @@ So no rule of restores or prunes changed. Four things fork a cluster:
 | --- | --- | --- | --- |
 | The store's identity object has other attributes, or the bucket another URL | A copy of the files, before it serves | At each table's head | No |
 | Without a store, a coordinator's `identity.json` has other attributes | The same | At each table's head | No |
-| The location has a progress above the feed's counter, from a process that the catalog does not name | A return to a snapshot of the volumes, or files copied over the originals | After the last takedown that every feed of the table had sent | Yes, unless the other goes on writing |
+| The location has a progress above the feed's counter, whose name the catalog has not announced | A return to a snapshot of the volumes, or files copied over the originals | After the last takedown that every feed of the table had sent | Yes, unless the other goes on writing |
 | A series without a feed has a backup whose commit ID the table lacks at that version | The same, for a table whose first backup followed the snapshot | At the start of its present branch | The same |
 
 The fourth was missing at first, and an independent test found that. A series without a feed proves nothing by itself: `prune --keep 0` leaves one while its location is unmounted.
@@ -22,7 +22,7 @@ The third comes after commits, so its branch starts in the past. Starting it too
 
 ## Options
 
-None of the rejected ones was built, except the first.
+Of the rejected ones, only the first and the announcement by process were built.
 
 | Option | Verdict |
 | --- | --- |
@@ -30,6 +30,7 @@ None of the rejected ones was built, except the first.
 | Only the comparison at the location | A clone that writes before the original takes over its series, and the original forks |
 | Fork if the location's counter exceeds the record's by two | A crash between the two writes leaves a difference of one, and so does one backup of the original. The first report had exactly that |
 | Store each write's nonce in the feed's record first | Exact, but it changes the record's revision. With a slow location, coordinators that take a feed over would cancel each other for ever. A key beside the record needs no comparison |
+| Announce the sending process instead of each object | Built first, to bound the keys. A snapshot with the key of an interrupted step then hid all later writes of that process. The model test failed in 4 of 127 runs |
 | Fork at every start of a stopped cluster | It needs no evidence, but every restart would copy each table again |
 | Tell a move from a copy by the absence of the old store | A drill on another machine lacks it too |
 

@@ -145,7 +145,7 @@ impl Feed {
         let lineage = series.origin.lineage.clone();
         let next = series.create_next_progress(tables, &Progress::default(), lineage).await?;
         let progress = Progress { time, ..next };
-        series.write_progress(&progress).await?;
+        series.write_progress(tables, None, &progress).await?;
         Ok(Self {
             address: series.address,
             table: series.table,
@@ -348,10 +348,7 @@ impl Feed {
             is_finished: feed.is_finished,
             ..series.create_next_progress(tables, &self.progress, lineage).await?
         };
-        if feed.progress.counter > 0 {
-            self.register_sender(tables).await?;
-        }
-        series.write_progress(&feed.progress).await?;
+        series.write_progress(tables, Some(self), &feed.progress).await?;
         Ok(match feed.store_progress(tables).await? {
             true => Step::Finished(feed.progress.into()),
             false => Step::Lost,

@@ -11,12 +11,12 @@ use pinrank_storage::{BackupLocation, StoreInstance};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::senders::SENDER_ID;
+use super::feed::Feed;
 use super::series::Series;
 use super::sources::SourceSeriesMap;
 use crate::Tables;
 
-/// The directory of the objects `COUNTER-NONCE-SENDER`.
+/// The directory of the objects `COUNTER-NONCE`.
 const PROGRESS: &str = "progress";
 /// Holds the progress with counter 0, or a copy of a counted one. Release 0.3.0 reads only this
 /// object, and prunes the series of another cluster that does not renew it.
@@ -110,13 +110,23 @@ impl Series {
         })
     }
 
-    pub async fn write_progress(&self, progress: &Progress) -> Result<()> {
+    /// A new series has no `feed` yet.
+    pub async fn write_progress(
+        &self,
+        tables: &Tables,
+        feed: Option<&Feed>,
+        progress: &Progress,
+    ) -> Result<()> {
         let counter = progress.counter;
         self.location.write_record(UNCOUNTED_PATH, progress).await?;
         if counter == 0 {
             return Ok(());
         }
-        let name = format!("{counter}-{:08x}-{}", rand::random::<u32>(), *SENDER_ID);
+        let name = format!("{counter}-{:016x}", rand::random::<u64>());
+        // It follows a write, so a location that refuses all writes causes no keys.
+        if let Some(feed) = feed {
+            feed.register_progress(tables, &name).await?;
+        }
         self.write_record(PROGRESS, &name, progress).await?;
         if !counter.is_multiple_of(DELETION_PERIOD) {
             return Ok(());
@@ -134,12 +144,10 @@ impl Series {
         Ok(())
     }
 
-    /// Lists the counter and the sender of each counted progress.
-    pub async fn list_progress_senders(&self) -> Result<Vec<(u64, String)>> {
-        let names = self.list_names(PROGRESS).await?;
-        let parse_name =
-            |name: &String| Some((parse_counter(name)?, name.rsplit_once('-')?.1.to_owned()));
-        Ok(names.iter().filter_map(parse_name).collect())
+    /// Lists the counter and the name of each object.
+    pub async fn list_counted_progress(&self) -> Result<Vec<(u64, String)>> {
+        let names = self.list_names(PROGRESS).await?.into_iter();
+        Ok(names.filter_map(|name| Some((parse_counter(&name)?, name))).collect())
     }
 
     /// A series lacks it during its creation and its deletion.

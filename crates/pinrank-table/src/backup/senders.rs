@@ -1,11 +1,9 @@
 //! Notices that a copy of this cluster has written to one of its series, as after a return to an
 //! earlier copy of all its disks. See journal/cluster-forks.md.
 //!
-//! A process stores its key before it writes a progress, and the record that counts this progress
-//! deletes the key. So a progress above the record's counter whose process has no key is a copy's.
+//! A sender stores the name of a progress in a key before it writes that object, and the record that
+//! counts it deletes the key. So a progress above the record's counter without a key is a copy's.
 //! A series that began after the copy has no record here, so the commits of its backups are compared.
-
-use std::sync::LazyLock;
 
 use pinrank_catalog::{Compare, FormatLevel, Operation, Transaction, encode_value};
 use pinrank_core::{ErrorCode, Result, SnapshotId, TableId};
@@ -19,10 +17,6 @@ use crate::{TableSelector, Tables};
 
 const SENDER_PREFIX: &str = "backups/senders/";
 
-/// Identifies this process in its key, and in the names of its progress objects.
-pub(super) static SENDER_ID: LazyLock<String> =
-    LazyLock::new(|| format!("{:016x}", rand::random::<u64>()));
-
 impl Feed {
     fn format_sender_prefix(&self) -> String {
         format!("{SENDER_PREFIX}{}/", &self.get_key()[FEED_PREFIX.len()..])
@@ -33,11 +27,11 @@ impl Feed {
         Operation::delete_prefix(self.format_sender_prefix())
     }
 
-    /// Must precede each write of a counted progress to the series.
-    pub async fn register_sender(&self, tables: &Tables) -> Result<()> {
+    /// Must precede the write of the counted progress `name` to the series.
+    pub async fn register_progress(&self, tables: &Tables, name: &str) -> Result<()> {
         let transaction = Transaction::new(
             [Compare::create_revision(self.get_key(), self.create_revision)],
-            [Operation::put(self.format_sender_prefix() + &SENDER_ID, encode_value(&()))],
+            [Operation::put(self.format_sender_prefix() + name, encode_value(&()))],
         );
         tables.catalog().transact_idempotent(transaction).await.map(drop)
     }
@@ -48,7 +42,7 @@ impl Feed {
         if tables.catalog().read_format_level().await? < FormatLevel::RELEASE_0_3_1 {
             return Ok(false);
         }
-        let mut objects = series.list_progress_senders().await?;
+        let mut objects = series.list_counted_progress().await?;
         objects.retain(|(counter, _)| *counter > self.progress.counter);
         if objects.is_empty() {
             return Ok(false);
@@ -61,12 +55,9 @@ impl Feed {
         let Some(current) = current.filter(|feed| feed.address == self.address) else {
             return Ok(false);
         };
-        let is_own = |(counter, sender_id): &(u64, String)| {
+        let is_own = |(counter, name): &(u64, String)| {
             *counter <= current.progress.counter
-                || result.reads[1]
-                    .entries
-                    .iter()
-                    .any(|entry| entry.key[prefix.len()..] == *sender_id)
+                || result.reads[1].entries.iter().any(|entry| entry.key[prefix.len()..] == *name)
         };
         if objects.iter().all(is_own) {
             return Ok(false);
