@@ -9,6 +9,7 @@ from contextlib import suppress
 import psutil
 
 CHUNK_BYTES = 16 << 10
+MAX_LISTING_COUNT = 4
 
 
 class LinkHandler(socketserver.BaseRequestHandler):
@@ -27,6 +28,8 @@ class LinkHandler(socketserver.BaseRequestHandler):
                 is_small = len(chunk) <= self.server.max_packet_bytes[destination is self.request]
                 if not is_small and self.server.is_blocked(self.client_address):
                     break
+                if source is self.request:
+                    self.server.delay_request(chunk)
                 if destination is self.request and (rate := self.server.reply_bytes_per_second):
                     time.sleep(len(chunk) / rate)
                 destination.sendall(chunk)
@@ -58,6 +61,9 @@ class LinkProxy(socketserver.ThreadingTCPServer):
         self.shutdown()
         self.server_close()
 
+    def delay_request(self, chunk):
+        """Return when `chunk` may go to the server."""
+
     def is_blocked(self, client_address):
         if self.blocked_process_id is None:
             return False
@@ -84,13 +90,15 @@ class ProcessFilter(LinkProxy):
         return False
 
     def is_connection_of(self, node, client_address):
-        # A listing can miss a connection, which the node then replaces after a failed ping.
-        if (key := (node, client_address)) not in self.verdicts:
-            self.verdicts[key] = any(
+        # A listing can miss a connection, so a negative result is repeated by later calls.
+        verdict, listing_count = self.verdicts.get(key := (node, client_address), (False, 0))
+        if not verdict and listing_count < MAX_LISTING_COUNT:
+            verdict = any(
                 (connection.laddr, connection.raddr) == (client_address, self.server_address)
                 for connection in psutil.Process(node.process.pid).net_connections("tcp4")
             )
-        return self.verdicts[key]
+            self.verdicts[key] = verdict, listing_count + 1
+        return verdict
 
     def __exit__(self, *exception_info):
         self.allowed_nodes = None

@@ -12,6 +12,7 @@ import pytest
 from support.cluster import wait_until
 from support.data import generate_vectors
 from support.duties import MEMBER_TTL_OPTION, create_ranked_table, read_catalog, start_linked_node
+from support.link_proxy import LinkProxy
 from support.role_cluster import RoleCluster, sum_metric
 from support.s3 import S3
 
@@ -31,12 +32,26 @@ def encode_id(text):
     return b"".join(bytes([0xCC] * (byte >= 0x80) + [byte]) for byte in bytes.fromhex(text))
 
 
+class DelayingProxy(LinkProxy):
+    """Delays the requests that name `delayed_key`."""
+
+    delayed_key = None
+
+    def delay_request(self, chunk):
+        if self.delayed_key and self.delayed_key in chunk:
+            time.sleep(RUN_SECONDS)
+
+
 @pytest.fixture
 def cluster(tmp_path):
     with S3(tmp_path) as s3:
         s3.call("PUT", "/store")
         with RoleCluster(tmp_path, MEMBER_TTL_OPTION, store="s3://store/cluster") as cluster:
-            for roles in ("coordinator", "coordinator", "search,fetch"):
+            link = cluster.resources.enter_context(DelayingProxy(cluster.catalog_port))
+            cluster.catalog_port = link.port
+            start_linked_node(cluster, s3, "coordinator").catalog_link = link
+            cluster.catalog_port = link.target[1]
+            for roles in ("coordinator", "search,fetch"):
                 start_linked_node(cluster, s3, roles)
             yield cluster
 
@@ -133,6 +148,8 @@ def test_slow_coordinator_keeps_only_the_takedowns_of_the_table_that_it_loads(cl
         table.name: encode_id(table.describe()["table_id"]) for table in (loaded_table, idle_table)
     }
     loaded_ids = itertools.count(ROW_COUNT)
+    # Otherwise commits take only about half of the time, which is the limit for a busy table.
+    slow_node.catalog_link.delayed_key = f"{loaded_table.describe()['table_id']}/log/".encode()
 
     def upsert_row():
         loaded_table.upsert(create_rows([next(loaded_ids)]))
