@@ -9,6 +9,7 @@ hung, a backup had not finished after 300 s. A running upload waited for a minut
 
 **Fix:** `store_loss.rs` compares the node of a piece of work with its substitutes. Rewrites and the tasks of backups and restores are checked before they start and while they
 run. `Upload` checks every write to the store that lasts 2 s. The sample of workers for a large write omits one whose own probe has failed.
+With `--store none`, a worker that reached no other one delayed large upserts by 21 s and erasures by 26 s. It now fails the probe while its pings of the others fail, and erasures take 3 to 4.5 s. Its first upserts still take 21 s.
 
 | Option | Verdict |
 | --- | --- |
@@ -20,7 +21,7 @@ run. `Upload` checks every write to the store that lasts 2 s. The sample of work
 **Wrong guess:** That it suffices to end the caller's wait. The abandoned S3 write repeated itself for 60 s, and then counted as unanswered for 30 s more, so an
 erasure took 102 s. The write is now aborted too, which gives 42 s. The rest is the wait for `AWS_TIMEOUT` after an unanswered write, and two checks of the controller. An erasure needs it.
 
-**Test:** `test_partial_store_loss.py`. Its four tests of workers fail without the fix. An upload on a coordinator already moved with the verdict, after about 9 s.
+**Test:** `test_partial_store_loss.py`. Its five tests of workers fail without the fix. An upload on a coordinator already moved with the verdict, after about 9 s.
 In the original scenario, erasures take 2.5 to 3.5 s, and 6.6 s when they try the faulty worker, once in 30 s.
 
 **Cost:** One call and one small read of the store before each delegated rewrite or task, and every 2 s while it runs. A write to the store that lasts over 2 s reads a small

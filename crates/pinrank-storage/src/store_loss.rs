@@ -1,5 +1,6 @@
 //! Ends the work of a node that has lost the store while a substitute has it, instead of waiting for
-//! the store's retries. A fault that the substitutes share ends nothing. See journal/health-verdict.md.
+//! the store's retries. A fault that the substitutes share ends nothing. See
+//! journal/bugs/worker-without-store-keeps-work.md.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::policy::PeerState;
 use pinrank_rpc::{PROBE_PADDING, Request, Router, is_unserved_error};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -33,8 +35,11 @@ const ABORT_FAILURE_COUNT: u32 = 3;
 const MAX_SUBSTITUTE_COUNT: usize = 3;
 /// A worker that has lost the store is not considered for this long.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+/// A node has lost the replicas if this many workers fail its pings, and none has replied for this long.
+const MIN_UNREACHABLE_COUNT: usize = 3;
+const MIN_WORKER_SILENCE: Duration = Duration::from_secs(2);
 
-/// Returns whether the node can use the store, if there is one. The reply repeats the payload.
+/// Returns whether the node can use the store, or else the other workers. The reply repeats the payload.
 #[derive(Serialize, Deserialize)]
 struct ProbeStore {}
 
@@ -86,9 +91,11 @@ impl Storage {
         loss_times.get(address).is_some_and(|time| time.elapsed() < EXCLUSION_DURATION)
     }
 
-    /// Returns whether this node's last probe of the store has failed or is late, without I/O.
-    pub fn has_store_probe_failed(&self) -> bool {
+    /// Returns whether this node's last probe of the store has failed or is late, or it reaches no other
+    /// worker, without I/O.
+    pub fn may_have_lost_store(&self) -> bool {
         self.context.health.store_loss.has_probe_failed.load(Ordering::Relaxed)
+            || has_lost_workers(&self.context)
     }
 
     fn exclude_worker(&self, address: &str) {
@@ -172,7 +179,26 @@ async fn probe_node(context: &Context, address: &str) -> Option<bool> {
     }
 }
 
+/// Returns whether this worker cannot write replicas, by the pings that follow its failed calls.
+fn has_lost_workers(context: &Context) -> bool {
+    if context.store.is_some() || context.worker.is_none() || context.replica_count == 1 {
+        return false;
+    }
+    let (nodes, rpc_client) = (context.get_nodes(), &context.rpc_client);
+    let others = nodes.iter().filter(|node| node.roles.fetch && node.id != context.node_id);
+    let addresses = Vec::from_iter(others.map(|node| &node.address));
+    let is_unreachable =
+        |address: &&&String| rpc_client.get_peer_state(address) == PeerState::Unreachable;
+    let min_reply_time = Instant::now() - MIN_WORKER_SILENCE;
+    addresses.iter().filter(is_unreachable).count()
+        >= addresses.len().clamp(1, MIN_UNREACHABLE_COUNT)
+        && !addresses.iter().any(|address| rpc_client.has_replied_since(address, min_reply_time))
+}
+
 async fn probe_local_node(context: &Context) -> bool {
+    if context.store.is_none() {
+        return !has_lost_workers(context);
+    }
     let state = &context.health.store_loss;
     let mut last_result = state.last_result.lock().await;
     if let Some((_, has_store)) = last_result.filter(|(time, _)| time.elapsed() < RESULT_LIFETIME) {

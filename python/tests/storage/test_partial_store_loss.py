@@ -109,6 +109,28 @@ def test_running_upload_leaves_a_node_that_loses_the_store(cluster, s3, blob_byt
     assert table.count_rows() == 200
 
 
+def test_work_avoids_a_worker_that_reaches_no_other_worker(tmp_path):
+    with RoleCluster(tmp_path, MEMBER_TTL_OPTION, "--replicas=2") as cluster:
+        coordinator, workers, proxies = cluster.start_node("coordinator,search"), [], []
+        for _ in range(3):
+            worker = cluster.create_node("fetch", "--advertise=127.0.0.2")
+            proxy = ProcessFilter(worker.port, ("127.0.0.2", worker.port))
+            proxies.append(cluster.resources.enter_context(proxy))
+            worker.start_process()
+            workers.append(worker)
+        table = create_table(cluster.connect_client(), "photos", PHOTOS)
+        for proxy in proxies[1:]:
+            proxy.allowed_nodes = [coordinator, *workers[1:]]
+        # The first rewrite on the worker shows it that the others do not answer.
+        for row_id in range(3):
+            purge_row(table, row_id)
+        metric = "pinrank_compaction_delegated_rewrites_total"
+        first_count = sum_metric(coordinator.http_url, metric)
+        for row_id in range(3, 6):
+            purge_row(table, row_id)
+        assert sum_metric(coordinator.http_url, metric) >= first_count + 3
+
+
 def wait_for_duty_move(cluster, block_node):
     """Call `block_node` with the storage controller and the other coordinator."""
     client = cluster.connect_client()

@@ -31,8 +31,8 @@ impl Request for CheckCaller {
 
 pub(super) fn add_worker_routes(router: &mut Router, storage: Storage) {
     router.add_with_payload(move |CheckCaller, padding| {
-        ready(match storage.has_store_probe_failed() {
-            true => Err(Error::unavailable("this worker's last probe of the store has failed")),
+        ready(match storage.may_have_lost_store() {
+            true => Err(Error::unavailable("this worker has lost the store or the other workers")),
             false => Ok(((), padding)),
         })
     });
