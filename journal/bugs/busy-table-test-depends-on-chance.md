@@ -4,7 +4,7 @@
 
 **Cause:** A table is busy while commits take half of the time. The test's upserts spent most of theirs on uploads, and a commit took 1.4 ms, so the node rightly listed no table.
 
-**Fix:** A proxy delays the requests that name the table's log by 25 ms. All of 15 runs then listed the table at once, at a load average of 83 to 98.
+**Fix:** A proxy delays the requests that name the table's log by 25 ms. All of 15 runs then listed the table at once, at a load average of 60 to 68. The first version had a wrong key, and passed 15 runs without any delay, so the test asserts that it delays.
 
 **What failed:** A delay of 10 ms for all requests to the catalog. Probes then failed, and the check of the route took up to 44 s.
 

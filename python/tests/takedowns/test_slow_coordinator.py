@@ -35,10 +35,11 @@ def encode_id(text):
 class DelayingProxy(LinkProxy):
     """Delays the requests that name `delayed_key`."""
 
-    delayed_key = None
+    delayed_key, delayed_count = None, 0
 
     def delay_request(self, chunk):
         if self.delayed_key and self.delayed_key in chunk:
+            self.delayed_count += 1
             time.sleep(RUN_SECONDS)
 
 
@@ -149,7 +150,8 @@ def test_slow_coordinator_keeps_only_the_takedowns_of_the_table_that_it_loads(cl
     }
     loaded_ids = itertools.count(ROW_COUNT)
     # Otherwise commits take only about half of the time, which is the limit for a busy table.
-    slow_node.catalog_link.delayed_key = f"{loaded_table.describe()['table_id']}/log/".encode()
+    log_prefix = f"{loaded_table.describe()['table_id']}/history/log/"
+    slow_node.catalog_link.delayed_key = log_prefix.encode()
 
     def upsert_row():
         loaded_table.upsert(create_rows([next(loaded_ids)]))
@@ -162,3 +164,4 @@ def test_slow_coordinator_keeps_only_the_takedowns_of_the_table_that_it_loads(cl
         wait_until(lambda: count_takedowns_on(fast_node, idle_table) >= TAKEDOWN_COUNT)
         wait_until(lambda: list_busy_tables() == ["loaded"])
         wait_until_takedowns_avoid(fast_node, loaded_table)
+    assert slow_node.catalog_link.delayed_count
