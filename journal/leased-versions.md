@@ -17,5 +17,8 @@ of which replaced a log record of about 100 bytes.
 No condition of a deletion has changed: the base version never passed a protected version without a checkpoint. The limit is fixed at the start of a
 collection, because leases that keep ending would otherwise make new checkpoints due forever.
 
+The first version went by the age of the leases alone. An independent test then kept 17 versions leased in turns of 20 s, and the 17th held the log for good. A version that left retention
+over 10 minutes ago now counts as old. The collector samples the floor in its memory, so a restart only delays that.
+
 Tags and old leases still get a checkpoint each, so that path had to become linear too. The catalog lists only forward. `find_checkpoint` therefore lists
 at most 32 keys from the start, as one call before, and with more it searches growing ranges that end at the version.

@@ -7,7 +7,8 @@ from contextlib import contextmanager
 import numpy as np
 import pytest
 
-from support.cluster import BINARY_PATH, is_listening, wait_until
+from support.backups import damage_file
+from support.cluster import BINARY_PATH, find_files, is_listening, wait_until
 from support.data import create_rows, create_table
 from support.duties import start_linked_node
 from support.node_releases import start_release_node, terminate_node
@@ -134,3 +135,18 @@ def test_wait_for_replicas_includes_the_load_of_an_upgraded_search_node(role_clu
         assert not role_cluster.run_wait_replicated(coordinator, 5)
     assert role_cluster.run_wait_replicated(coordinator, 60)
     assert count_loaded_segments(node, role_cluster.connect_client()) == 1
+
+
+def test_wait_for_replicas_returns_beside_a_damaged_segment(tmp_path):
+    store = tmp_path / "store"
+    store.mkdir()
+    with RoleCluster(tmp_path, store=str(store)) as cluster:
+        coordinator, node = [cluster.start_node(roles) for roles in ["coordinator,fetch", "search"]]
+        create_vector_table(cluster)
+        terminate_node(node)
+        shutil.rmtree(cluster.directory / "node-1/search")
+        [path] = find_files([store], VECTORS[0].tobytes())
+        path.chmod(0o644)
+        damage_file(path)
+        node.start_process()
+        assert cluster.run_wait_replicated(coordinator, 45)

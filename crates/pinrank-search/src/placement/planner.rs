@@ -55,7 +55,7 @@ pub struct NodeReport {
     pub loaded_shards: BTreeSet<ShardId>,
     /// Those whose segments are all loaded and indexed.
     pub ready_shards: BTreeSet<ShardId>,
-    /// How many of the request's `segment_ids` are not loaded. Release 0.3.0 omits it.
+    /// How many of the request's `segment_ids` are neither loaded nor lost. Release 0.3.0 omits it.
     #[serde(default)]
     pub missing_segment_count: Option<usize>,
 }

@@ -279,7 +279,9 @@ impl Tables {
         let mut planner = planner.lock().await;
         let mut view = log.read_view().await?;
         // It is fixed, so that leases which end during the collection cannot prolong it.
-        let last_checkpoint_version = view.find_last_checkpoint_version(self.clock().now_ms());
+        let now_ms = self.clock().now_ms();
+        let old_version = planner.find_old_version(&view, now_ms);
+        let last_checkpoint_version = view.find_last_checkpoint_version(now_ms, old_version);
         loop {
             // A drop ends the protection of all versions. Only `collect_dropped_table` may delete
             // them, because it has copied their bars.

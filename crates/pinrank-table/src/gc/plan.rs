@@ -6,7 +6,7 @@ use pinrank_core::{Error, FileRef, Result};
 
 use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::packs::{DeadPacks, find_dead_packs};
-use super::view::TableView;
+use super::view::{MAX_RECENT_LEASE_AGE_MS, TableView};
 use crate::Tables;
 use crate::log::TableLog;
 
@@ -29,9 +29,23 @@ pub(super) struct GarbagePlan {
 #[derive(Default)]
 pub(super) struct Planner {
     inventory: Inventory,
+    /// A cluster time, and the first version that was still retained then.
+    floor_sample: Option<(u64, u64)>,
+    old_version: u64,
 }
 
 impl Planner {
+    /// Returns a version that had left retention before any recent lease was granted. One through it
+    /// that is still leased has been so without a gap.
+    pub fn find_old_version(&mut self, view: &TableView, now_ms: u64) -> u64 {
+        let sample = (now_ms, view.first_protected_version);
+        let (time_ms, floor) = *self.floor_sample.get_or_insert(sample);
+        if now_ms >= time_ms + MAX_RECENT_LEASE_AGE_MS {
+            (self.old_version, self.floor_sample) = (floor.saturating_sub(1), Some(sample));
+        }
+        self.old_version
+    }
+
     /// Returns `None` if there is nothing to delete.
     pub async fn create_plan(
         &mut self,

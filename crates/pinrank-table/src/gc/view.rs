@@ -14,7 +14,7 @@ use crate::log::{CheckpointRecord, TableLog, TableState};
 
 const CONCURRENT_CHECKPOINT_COUNT: usize = 8;
 /// A younger lease is likely to end soon: that of an HTTP page or a blob URL lasts 330 s.
-const MAX_RECENT_LEASE_AGE_MS: u64 = 600_000;
+pub(super) const MAX_RECENT_LEASE_AGE_MS: u64 = 600_000;
 /// The number of versions with only recent leases that get a checkpoint.
 const MAX_RECENT_CHECKPOINT_COUNT: usize = 16;
 
@@ -41,7 +41,8 @@ impl TableView {
 
     /// Returns the last version that is worth a checkpoint at the cluster time `now_ms`. The later
     /// ones stay in the log, which costs less than a checkpoint for each of thousands of brief leases.
-    pub fn find_last_checkpoint_version(&self, now_ms: u64) -> u64 {
+    /// A version through `old_version` counts as leased for long, although each lease may be brief.
+    pub fn find_last_checkpoint_version(&self, now_ms: u64, old_version: u64) -> u64 {
         let is_recent = |hold: &Hold| {
             let get_age_ms = |terms: LeaseTerms| now_ms.saturating_sub(terms.granted_at_ms);
             hold.get_terms().is_some_and(|terms| get_age_ms(terms) < MAX_RECENT_LEASE_AGE_MS)
@@ -50,6 +51,7 @@ impl TableView {
         for hold in self.holds.iter().filter(|hold| !is_recent(hold)) {
             recent_versions.remove(&hold.snapshot.version);
         }
+        recent_versions.retain(|&version| version > old_version);
         let mut versions = recent_versions.range(..self.first_protected_version);
         let last_version = versions.nth(MAX_RECENT_CHECKPOINT_COUNT - 1).copied();
         last_version.filter(|_| versions.next().is_some()).unwrap_or(u64::MAX)

@@ -202,6 +202,31 @@ async fn many_leased_versions_stay_in_the_log_until_their_leases_are_old() -> Re
 }
 
 #[tokio::test(start_paused = true)]
+async fn versions_that_are_leased_repeatedly_hold_no_log() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let (node, mut leases) = (&cluster.node, Vec::new());
+    for _ in 0..20 {
+        cluster.replace_segments().await?;
+        leases.push(lease_head(node, MAX_LEASE_TTL).await?);
+        cluster.replace_segments().await?;
+    }
+    for _ in 0..4 {
+        node.collect_garbage(TABLE).await?;
+        sleep_seconds(301).await;
+        for lease in &mut leases {
+            let next = node
+                .grant_lease(&node.pin(TABLE, Lease(*lease)).await?, MAX_LEASE_TTL)
+                .await?
+                .lease;
+            node.release_lease(std::mem::replace(lease, next)).await?;
+        }
+    }
+    node.collect_garbage(TABLE).await?;
+    assert_eq!(cluster.assert_no_orphans().await?, 3 * 21);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn lease_arguments_are_checked_and_a_release_is_immediate() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     let (node, other_node) = (&cluster.node, cluster.start_node());

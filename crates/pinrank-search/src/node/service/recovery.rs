@@ -87,7 +87,8 @@ impl Recovery {
         }
         let deadline = Instant::now() + MISSING_SEGMENT_TIMEOUT;
         loop {
-            segment_ids.retain(|&id| self.service.segments.find_segment(id).is_none());
+            let segments = &self.service.segments;
+            segment_ids.retain(|&id| segments.find_segment(id).is_none() && !segments.is_lost(id));
             let is_running = *self.is_running.borrow();
             if segment_ids.is_empty() || is_running || Instant::now() >= deadline {
                 let missing_segment_count = Some(segment_ids.len());

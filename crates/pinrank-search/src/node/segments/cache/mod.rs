@@ -211,7 +211,7 @@ impl SegmentCache {
         if let Err(error) = &result {
             tracing::warn!(segment = %id, %error, "loading a segment failed");
             state.entries.remove(&id);
-            state.unreadable_ids.insert(id);
+            state.unreadable_ids.insert(id, error.code);
             return result;
         }
         state.unreadable_ids.remove(&id);
@@ -270,7 +270,7 @@ impl SegmentCache {
             // The idle timeout of a segment starts when the node stops owning it.
             (entry.last_use_time, entry.is_obsolete) = (Instant::now(), true);
         }
-        state.unreadable_ids.retain(|id| owned.contains_key(id));
+        state.unreadable_ids.retain(|id, _| owned.contains_key(id));
         (state.owned, state.is_ownership_known) = (owned, true);
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
-use pinrank_core::{FileId, TableId};
+use foldhash::HashMap;
+use pinrank_core::{ErrorCode, FileId, TableId};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -77,8 +77,8 @@ impl Entry {
 pub(crate) struct CacheState {
     pub entries: HashMap<FileId, Entry>,
     pub owned: HashMap<FileId, TableSegment>,
-    /// The owned segments whose last load failed.
-    pub(super) unreadable_ids: HashSet<FileId>,
+    /// The owned segments whose last load failed, each with the code of that error.
+    pub(super) unreadable_ids: HashMap<FileId, ErrorCode>,
     /// Whether rows can move to local files. It is false while the disk is full.
     pub stores_rows: bool,
     /// The files and the decoded rows of the large segments that are being read.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pinrank_core::FileId;
+use pinrank_core::{ErrorCode, FileId};
 use pinrank_table::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ impl SegmentCache {
             memory_bytes: state.count_memory_bytes(),
             required_bytes: state.count_owned_bytes(None),
             budget_bytes: self.budget_bytes,
-            unreadable_segment: (state.unreadable_ids.iter().copied())
+            unreadable_segment: (state.unreadable_ids.keys().copied())
                 .filter(|id| state.owned.contains_key(id))
                 .min(),
         }
@@ -52,7 +52,12 @@ impl SegmentCache {
 
     /// Returns whether the last load of the owned segment `id` failed.
     pub fn is_unreadable(&self, id: FileId) -> bool {
-        self.state.lock().unreadable_ids.contains(&id)
+        self.state.lock().unreadable_ids.contains_key(&id)
+    }
+
+    /// Returns whether that load found no intact copy, which no wait changes.
+    pub fn is_lost(&self, id: FileId) -> bool {
+        self.state.lock().unreadable_ids.get(&id) == Some(&ErrorCode::DataCorrupted)
     }
 
     /// Lists the shards of the segments that are loaded or loading, published or not.
