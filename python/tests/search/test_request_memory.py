@@ -46,7 +46,7 @@ def test_concurrent_large_filters_stay_within_the_search_memory(role_cluster):
 
     with limit_memory_growth(node, max_bytes) as check_growth:
         # The requests of one round may fail to overlap.
-        for indexes in np.arange(20).reshape(4, 5):
+        for indexes in np.arange(100).reshape(20, 5):
             assert set(role_cluster.executor.map(search_rows, indexes)) <= {10, None}
             check_growth()
 
@@ -83,7 +83,7 @@ def test_concurrent_grouped_batches_stay_within_the_search_memory(role_cluster):
 
     with limit_memory_growth(node, max_bytes) as check_growth:
         # The requests of one round may fail to overlap.
-        for batches in vectors[generator.integers(0, row_count, (3, 14, 17))]:
+        for batches in vectors[generator.integers(0, row_count, (10, 14, 17))]:
             assert set(role_cluster.executor.map(search_groups, batches)) <= {17_000, None}
             check_growth()
 

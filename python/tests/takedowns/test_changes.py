@@ -251,8 +251,10 @@ def test_feed_continues_after_its_coordinator_is_killed(
     table = create_table(client, "photos", large_photos.slice(0, 1))
     version = table.scan().version if has_commit_id else 0
     table.upsert(large_photos.slice(1))
-    feed, batches = table.changes(version, columns=["image"], page_row_count=100), []
-    while not batches or batches[-1]["_cursor"].null_count == len(batches[-1]):
+    page_row_count = 100 if has_commit_id else 300
+    feed, batches = table.changes(version, columns=["image"], page_row_count=page_row_count), []
+    # Only with a commit ID does the first kill wait for a cursor.
+    while has_commit_id and not any(batch["_cursor"].null_count < len(batch) for batch in batches):
         batches.append(next(feed))
     for index in range(3):
         batches.append(next(feed))
