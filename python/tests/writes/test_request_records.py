@@ -16,6 +16,7 @@ def test_merges_of_absent_ids_leave_room_for_other_writes(tmp_path):
         node = cluster.start_node("coordinator,search,fetch")
         client = cluster.connect_client()
         admin_table = create_table(client, "photos", generate_rows(["a", "b"], rating=[0, 0]))
+        other_table = create_table(client, "archive", generate_rows(["a"]))
         token = client.create_token("write")["token"]
         table = cluster.connect_client(token=token, retry_timeout=2).open_table("photos")
         # They fill one list of an acknowledgment.
@@ -43,4 +44,5 @@ def test_merges_of_absent_ids_leave_room_for_other_writes(tmp_path):
         assert table.merge(rows, request_id="first") == first_acknowledgment
         assert table.merge({"id": ["a"], "rating": [1]}).row_count == 1
         assert table.take_down(["b"]).row_count == 1
+        assert other_table.take_down(["a"]).row_count == 1
         assert admin_table.merge(rows).absent_ids == ids
