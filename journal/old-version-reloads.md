@@ -13,4 +13,4 @@ because 0.2.0 had 4. This release has 125 to 131.
 | The latest version's searches meanwhile | 5 ms at the median, none failed |
 
 So each request must load two segments, from the node's own files. Only a smaller segment or a broken memory limit can change that. Flat indexes for the older version would take about 24 MB each, by estimate, and 262 MB in all.
-The known issue stays, and [the sizing](../docs/operations/sizing.md#search-memory) asks for twice the memory for such batches.
+The known issue stays, with an [expected failure](../python/tests/known_issues/test_old_version_reloads.py), and [the sizing](../docs/operations/sizing.md#search-memory) asks for twice the memory for such batches.

@@ -27,6 +27,6 @@ that exception into a `RuntimeError`. A `Result` ends only after its announced r
 passes, has no other signal than its own end. That includes a caller's own `collect_batches()`, which the guide advises against: it does
 not expose its query, and a refusal would break programs that work.
 
-**Test.** python/tests/package/test_failed_sources.py.
+**Test.** python/tests/package/test_failed_sources.py. `collect_batches()` has an expected failure in known_issues/test_collected_batches.py.
 
 **Cost.** One thread for each write of a `LazyFrame`, in place of the one that `collect_batches` starts.
