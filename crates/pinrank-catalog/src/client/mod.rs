@@ -54,6 +54,7 @@ use crate::{
 };
 
 const PAGE_KEY_COUNT: usize = 1024;
+const LARGE_VALUE_PAGE_KEY_COUNT: usize = 48;
 /// A key that never exists.
 const PROBE_KEY: &str = "cluster/probe";
 
@@ -212,16 +213,30 @@ impl Catalog {
     }
 
     /// Reads a range, in pages, at one revision. A compacted revision is `UNAVAILABLE`.
-    pub async fn read_range(&self, mut query: RangeQuery) -> Result<RangeResult> {
+    pub async fn read_range(&self, query: RangeQuery) -> Result<RangeResult> {
+        self.read_pages(query, PAGE_KEY_COUNT).await
+    }
+
+    /// Like [`Self::read_range`], for values of up to 330 KiB. No reply then exceeds 16 MiB, which must
+    /// arrive within the timeout of one attempt.
+    pub async fn read_large_values(&self, query: RangeQuery) -> Result<RangeResult> {
+        self.read_pages(query, LARGE_VALUE_PAGE_KEY_COUNT).await
+    }
+
+    async fn read_pages(
+        &self,
+        mut query: RangeQuery,
+        page_key_count: usize,
+    ) -> Result<RangeResult> {
         let limit = query.limit.unwrap_or(usize::MAX);
-        query.limit = Some(limit.min(PAGE_KEY_COUNT));
+        query.limit = Some(limit.min(page_key_count));
         let mut result = self.read_page(query.clone(), Policy::BACKGROUND).await?;
         result.revision = *query.revision.get_or_insert(result.revision);
         let entry_count = limit.min(result.key_count as usize);
-        for offset in (PAGE_KEY_COUNT..entry_count).step_by(PAGE_KEY_COUNT) {
+        for offset in (page_key_count..entry_count).step_by(page_key_count) {
             let Some(previous) = result.entries.get(offset - 1) else { break };
             query.range.start = KeyRange::key(&previous.key).end;
-            query.limit = Some(PAGE_KEY_COUNT.min(entry_count - offset));
+            query.limit = Some(page_key_count.min(entry_count - offset));
             result.entries.extend(self.read_page(query.clone(), Policy::BACKGROUND).await?.entries);
         }
         if result.entries.len() != entry_count {

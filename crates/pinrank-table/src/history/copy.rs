@@ -1,7 +1,7 @@
 //! Copies a table's history for its restore from a backup.
 
 use bytes::Bytes;
-use pinrank_catalog::encode_record;
+use pinrank_catalog::{KeyRange, RangeQuery, encode_record};
 use pinrank_core::{Result, TableId};
 
 use super::record::CommitRecord;
@@ -31,7 +31,8 @@ impl Tables {
                 entries.push((target.keys.generate_run_key(), encode_record(&run)));
             }
         }
-        for entry in self.catalog().list(&keys.record_prefix()).await?.entries {
+        let query = RangeQuery::new(KeyRange::prefix(keys.record_prefix()));
+        for entry in self.catalog().read_large_values(query).await?.entries {
             let mut record: CommitRecord = entry.decode_record()?;
             let mut writes = record.writes.read(self.storage()).await?;
             writes.iter_mut().try_for_each(|write| write.rows.rename_files(renaming))?;

@@ -23,7 +23,7 @@ use crate::keys::{TableKeys, parse_key_suffix};
 use crate::log::PayloadUpload;
 use crate::{RowAddress, Tables};
 
-/// The number of records in one catalog read: at most 16 MiB.
+/// The number of records in memory at once: at most 16 MiB, or 80 MiB of the longest takedowns.
 const PAGE_RECORD_COUNT: usize = 256;
 /// Bounds the memory of a step.
 const MAX_STEP_ROW_COUNT: usize = if cfg!(test) { 1000 } else { 1 << 17 };
@@ -83,9 +83,9 @@ impl Tables {
         let mut guard = None;
         loop {
             // A call with nothing to do must not wait for the indexing of later versions.
-            let limit = if guard.is_some() { PAGE_RECORD_COUNT } else { 0 };
-            let page = Operation::Get(RangeQuery::new(range.clone()).with_limit(limit));
-            let reads = [Operation::get(keys.progress_key()), page];
+            let query = RangeQuery::new(range.clone());
+            let count = Operation::Get(query.clone().with_limit(0));
+            let reads = [Operation::get(keys.progress_key()), count];
             let result = self.catalog().transact(Transaction::new([], reads)).await?;
             if result.reads[1].key_count == 0 {
                 return Ok(());
@@ -102,6 +102,8 @@ impl Tables {
                 self.open_log(table_id).read_state().await?;
                 return outcome;
             }
+            let query = query.with_limit(PAGE_RECORD_COUNT).with_revision(result.revision);
+            let records = self.catalog().read_large_values(query).await?.entries;
             let mut indexer = Indexer {
                 tables: self,
                 keys,
@@ -114,7 +116,7 @@ impl Tables {
                 files: Vec::new(),
                 steps: VecDeque::new(),
             };
-            if let Err(error) = Box::pin(indexer.index_page(&result.reads[1].entries)).await {
+            if let Err(error) = Box::pin(indexer.index_page(&records)).await {
                 let error = error.with_context("cannot index the history");
                 failed_attempt = Some((indexer.progress.revision, Err(error)));
             }

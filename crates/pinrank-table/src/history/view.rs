@@ -93,7 +93,8 @@ impl Tables {
     /// Lists the files of a table's history. A file never passes from a record to a run.
     pub(crate) async fn list_history_files(&self, table_id: TableId) -> Result<Vec<FileRef>> {
         let mut files = Vec::new();
-        for entry in self.catalog().list(&TableKeys(table_id).record_prefix()).await?.entries {
+        let query = RangeQuery::new(KeyRange::prefix(TableKeys(table_id).record_prefix()));
+        for entry in self.catalog().read_large_values(query).await?.entries {
             files.extend(entry.decode_record::<CommitRecord>()?.writes.get_file());
         }
         for (run, _) in self.read_history_view(table_id).await?.runs.values() {

@@ -26,7 +26,7 @@ pub(crate) use self::state::TableState;
 use crate::VersionSummary;
 use crate::keys::TableKeys;
 
-/// The number of log records in one catalog read: at most 16 MiB, or 80 MiB of the longest takedowns.
+/// The number of log records in memory at once: at most 16 MiB, or 80 MiB of the longest takedowns.
 const PAGE_RECORD_COUNT: u64 = 256;
 /// A read of at most this many current records usually has a query waiting for it.
 const MAX_URGENT_RECORD_COUNT: u64 = 16;
@@ -82,7 +82,7 @@ impl TableLog {
         let entries = if is_urgent {
             self.catalog.read_small_range(query).await?.entries
         } else {
-            self.catalog.read_range(query).await?.entries
+            self.catalog.read_large_values(query).await?.entries
         };
         if entries.len() as u64 <= last_version - first_version {
             return Err(Error::snapshot_expired(format!(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use pinrank_catalog::{FaultConfig, encode_value};
 use pinrank_core::api::Retention;
 use pinrank_core::{CommitId, ErrorCode, FileId, Result, SnapshotId};
@@ -219,5 +220,24 @@ async fn worker_leaves_a_table_soon_after_its_job() -> Result<()> {
     let call_count = injector.count_calls();
     sleep_seconds(10).await;
     assert_eq!(injector.count_calls(), call_count);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_of_the_log_exceeds_16_mib_of_the_longest_takedowns() -> Result<()> {
+    const RECORD_COUNT: usize = 200;
+    const MAX_RECORD_BYTES: usize = 310 << 10;
+    let cluster = Cluster::start(Retention { versions: 1000, seconds: 0 }).await?;
+    for _ in 0..RECORD_COUNT {
+        cluster.append_segment(1).await?;
+    }
+    let (catalog, injector) = cluster.node.catalog().with_faults(0, FaultConfig::default());
+    let reader = Tables::new(catalog, cluster.node.storage().clone(), cluster.node.clock().clone());
+    let log = reader.open_log(cluster.node.read_head(TABLE).await?.table_id);
+    let initial_count = injector.count_calls();
+    let records = log.read_records(1..=RECORD_COUNT as u64, None);
+    assert_eq!(records.try_collect::<Vec<_>>().await?.len(), RECORD_COUNT);
+    let call_count = injector.count_calls() - initial_count;
+    assert!(RECORD_COUNT * MAX_RECORD_BYTES <= call_count * (16 << 20), "{call_count} calls");
     Ok(())
 }
