@@ -8,7 +8,7 @@ for a result of 2,560 rows, because limits and memory follow `k`.
 | One ranking with the greatest `k` | Admission, memory reservations and priority would all assume a million rows for each query |
 | Count first, then rank | Two scans for every query, also the usual one with a few duplicates |
 | Stream pages below a falling score | A header needs `row_counts`, and a refusal would come after rows were delivered |
-| **Rank with `k` = 256, and again with 16,384 and 1,000,001 for the queries that filled it** | The usual query is one ordinary search. The worst costs three scans. Filling the last `k` is the refusal, before any row |
+| **Rank with `k` = 256, and again with 16,384, 131,072 and 1,000,001 for the queries that filled it** | The usual query is one ordinary search. The worst costs four scans, or more [without memory](bugs/reservations-refused-small-results.md). Filling the last `k` is the refusal, before any row |
 
 The others were rejected by reasoning. All steps read one snapshot. Memory is reserved before each step, for the rows found so far and the most that the step can add.
 It needs nothing new from search nodes, so it also works during an upgrade.

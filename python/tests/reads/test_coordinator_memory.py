@@ -1,6 +1,7 @@
 """Caches, pages and large results stay within --request-memory and --search-memory."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import numpy as np
@@ -10,11 +11,12 @@ import requests
 
 import pinrank
 from support.cluster import Cluster, pause_processes, wait_until
-from support.data import create_table
+from support.data import create_rows, create_table
 from support.flight import MAX_MESSAGE_BYTES, StockClient
 from support.memory import (
     MEASURED_ENVIRONMENT,
     MIB,
+    MemoryLimitError,
     generate_long_ids,
     generate_rows,
     limit_memory_growth,
@@ -46,11 +48,23 @@ def create_updated_table(cluster, ids, update_count):
     for index in range(update_count):
         table.update({"rating": index + 1}, where="rating >= 0")
     assert len(table.history(ids[:1])) == update_count + 1
-    # Merges of the history have their own memory.
+    wait_for_history_tasks(cluster)
+    return table
+
+
+def create_indexed_table(cluster, rows):
+    """Create a table, and wait until its history is indexed."""
+    table = create_table(cluster.connect_client(), "photos", rows)
+    assert len(table.history(rows["id"][:1].to_pylist())) == 1
+    wait_for_history_tasks(cluster)
+    return table
+
+
+def wait_for_history_tasks(cluster):
+    """Steps and merges of the history have their own memory, which reduces that of reads."""
     wait_until(
         lambda: not sum_metric(cluster.coordinators[0].http_url, "pinrank_history_tasks"), 120
     )
-    return table
 
 
 def post_action(cluster, action, **body):
@@ -64,6 +78,33 @@ def post_action(cluster, action, **body):
 def count_rows_unless_refused(open_result):
     with suppress(pinrank.OverloadedError):
         return sum(map(len, open_result()))
+
+
+def open_table_without_retries(cluster, node):
+    url = node.url.replace("grpc://", "flight://")
+    return pinrank.connect(url, cluster.token, retry_timeout=0.001).open_table("photos")
+
+
+def count_rows_concurrently(node, open_result, request_count):
+    """Return the row count of each request. A pause of `node` makes their starts coincide."""
+
+    def try_request(index):
+        try:
+            return [len(open_result(index).to_arrow())]
+        except (pinrank.OverloadedError, pinrank.UnavailableError) as error:
+            # A busy machine can cause the other errors.
+            if "--request-memory" in str(error):
+                raise MemoryLimitError(error) from error
+            return None
+
+    def count_rows(index):
+        return wait_until(lambda: try_request(index), 120)[0]
+
+    with ThreadPoolExecutor(request_count) as executor:
+        with pause_processes([node.process.pid]):
+            row_counts = executor.map(count_rows, range(request_count))
+            time.sleep(0.3)
+        return list(row_counts)
 
 
 def test_versions_of_scattered_takedowns_count_against_the_search_memory(role_cluster):
@@ -123,6 +164,43 @@ def test_threshold_search_of_long_ids_stays_within_the_request_memory(role_clust
     with limit_memory_growth(coordinator, REQUEST_MEMORY_BYTES):
         row_count = count_rows_unless_refused(lambda: table.search(queries, 1000, **options))
     assert row_count in (1_000_000, None)
+
+
+def test_threshold_search_fits_although_all_rows_would_not(role_cluster, coordinator):
+    row_count = 260_000
+    vectors = np.column_stack([np.arange(row_count), np.zeros(row_count)]).astype(np.float32)
+    ids = generate_long_ids(row_count)
+    rows = create_rows(np.arange(row_count), vectors).set_column(0, "id", [ids])
+    table = create_indexed_table(role_cluster, rows)
+    for k, match_count in [(None, 20_000), (None, 140_000), (1_000_000, 20_000)]:
+        result = table.search([1, 0], k, min_score=row_count - match_count - 0.5, columns=[])
+        assert result.to_arrow()["id"].to_pylist() == ids[::-1][:match_count]
+
+
+def test_concurrent_threshold_batches_without_matches_are_not_refused(role_cluster):
+    node = role_cluster.start_node("coordinator", "--request-memory=2GiB")
+    role_cluster.start_node("search,fetch")
+    rows = generate_rows([f"p{index}" for index in range(20_000)])
+    create_indexed_table(role_cluster, rows)
+    table = open_table_without_retries(role_cluster, node)
+    queries = np.random.default_rng(1).standard_normal((1000, 2))
+    row_counts = count_rows_concurrently(node, lambda _: table.search(queries, min_score=1e9), 16)
+    assert row_counts == [0] * 16
+
+
+def test_concurrent_small_orders_without_limit_are_not_refused(role_cluster, coordinator):
+    ids = np.arange(140_000)
+    rows = generate_rows(ids, shoot=ids % 2800, taken_at=-ids)
+    writable_table = create_indexed_table(role_cluster, rows)
+    table = open_table_without_retries(role_cluster, coordinator)
+
+    def scan_shoot(index):
+        return table.scan(order_by="taken_at", where=f"shoot = {index}", columns=[])
+
+    assert count_rows_concurrently(coordinator, scan_shoot, 14) == [50] * 14
+    # The reply of this filter exceeds the first round.
+    result = writable_table.scan(order_by="taken_at", where="shoot >= 0", columns=[]).to_arrow()
+    assert np.array_equal(result["id"], ids[::-1])
 
 
 def test_ordered_scan_needs_no_more_memory_on_more_search_nodes(role_cluster):

@@ -57,17 +57,19 @@ impl SearchCluster {
         self.check_filter_level(filter).await?;
         let operation =
             AggregateRows { filter: filter.map(Arc::from), aggregation, max_reply_bytes: None };
+        let mut match_count = filter.is_none().then_some(snapshot.summary.row_count);
         // A count is cheaper than the rows that each node would send before a refusal.
         if let Aggregation::Sort { ref order_by, limit } = operation.aggregation
             && limit.min(snapshot.summary.row_count) > MAX_K as u64
         {
             let aggregation = Aggregation::Sort { order_by: order_by.clone(), limit: 0 };
             let count = AggregateRows { aggregation, ..operation.clone() };
-            let total = self.merge_parts(snapshot, count, &reserve_memory).await?;
+            let total = self.merge_parts(snapshot, count, match_count, &reserve_memory).await?;
             operation.aggregation.check_match_count(total.match_count)?;
+            match_count = Some(total.match_count);
         }
         let Aggregate { match_count, rows } =
-            self.merge_parts(snapshot, operation, &reserve_memory).await?;
+            self.merge_parts(snapshot, operation, match_count, &reserve_memory).await?;
         let locate_row = |(index, position): (u32, u32)| RowAddress {
             segment: snapshot.segments[index as usize].segment.file.id,
             position,
@@ -83,22 +85,27 @@ impl SearchCluster {
     }
 
     /// Merges summaries that cover each shard exactly once. A node sends only the size of a summary whose
-    /// memory is not reserved, and is asked again in a round with fewer parts.
+    /// memory is not reserved, and is asked again in a round with fewer parts. Without `match_count`, the
+    /// first round is small, because a filter may match few rows.
     async fn merge_parts(
         &self,
         snapshot: &Snapshot,
         mut operation: AggregateRows,
+        match_count: Option<u64>,
         reserve_memory: &impl Fn(usize) -> Result<()>,
     ) -> Result<Aggregate> {
         let count_nodes =
             |routes: Arc<Routes>| routes.nodes.len().div_ceil(routes.groups.len().max(1));
         let node_count = self.state.routes.get_routes().map_or(1, count_nodes);
         let max_round_bytes = MemoryPool::get_global().get_capacity() / ROUND_POOL_DIVISOR;
+        let small_reply_bytes = FIRST_ROUND_BYTES / node_count;
         let expected_bytes = match operation.aggregation {
             Aggregation::Sort { limit, .. } => {
-                limit.min(snapshot.summary.row_count) as usize * SORTED_ROW_BYTES
+                let row_count = limit.min(match_count.unwrap_or(snapshot.summary.row_count));
+                let max_bytes = if match_count.is_some() { usize::MAX } else { small_reply_bytes };
+                (row_count as usize * SORTED_ROW_BYTES).min(max_bytes)
             }
-            Aggregation::Count { .. } => FIRST_ROUND_BYTES / node_count,
+            Aggregation::Count { .. } => small_reply_bytes,
         };
         let mut max_reply_bytes =
             expected_bytes.min(max_round_bytes / node_count).max(MIN_REPLY_BYTES);

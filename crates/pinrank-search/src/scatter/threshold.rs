@@ -12,7 +12,13 @@ use super::{RankRequest, Ranking, SearchCluster};
 /// The `k` of the first ranking. Its cost on the nodes follows the rows that reach the score.
 pub const FIRST_THRESHOLD_K: usize = 256;
 /// A query that fills its `k` is ranked again with the next. Filling the last exceeds the limit.
-const THRESHOLD_KS: [usize; 3] = [FIRST_THRESHOLD_K, 16_384, MAX_K + 1];
+const THRESHOLD_KS: [usize; 4] = [FIRST_THRESHOLD_K, 16_384, 131_072, MAX_K + 1];
+/// A `k` that is reduced for lack of memory grows by about this fraction, which bounds the rankings.
+const MIN_K_GROWTH_DIVISOR: usize = 8;
+/// This many queries make a scan compute-bound.
+const MIN_STEP_QUERY_COUNT: usize = 64;
+/// With string IDs, a step may return this many times the rows that earlier steps found.
+const STEP_GROWTH_FACTOR: usize = 4;
 const MIN_STEP_ROW_COUNT: usize = 1 << 15;
 const MAX_STEP_ROW_COUNT: usize = 1 << 20;
 /// With the longest string IDs, a step takes at most this fraction of the memory pool.
@@ -46,7 +52,7 @@ impl Ranking {
 impl SearchCluster {
     /// Like [`Self::rank`] with `k`, in steps of bounded size. Without `k`, it returns every row that
     /// reaches `min_score`, and refuses a result beyond the limits of a search. `reserve_memory` is called
-    /// with the bytes that it holds during the next step, and may refuse them.
+    /// with the bytes that it holds during the next step. If it refuses them, a smaller step is tried.
     pub async fn rank_in_steps(
         &self,
         mut request: RankRequest,
@@ -61,18 +67,44 @@ impl SearchCluster {
         // A lower bound on the rows of each query.
         let mut row_counts = vec![0; vectors.len()];
         let mut pending = Vec::from_iter(0..vectors.len());
-        for step_k in k.map_or(THRESHOLD_KS.to_vec(), |k| vec![k]) {
-            let is_incomplete = |&count: &u64| k.is_none() && count == step_k as u64;
-            let query_row_count = step_k.min(snapshot.summary.row_count as usize).max(1);
-            let step_length = (max_step_row_count / query_row_count).max(1);
-            for queries in std::mem::take(&mut pending).chunks(step_length) {
-                // Only the rows of one query beyond the step's limit rely on an estimate.
-                let row_count = queries.len() * query_row_count;
-                let margin_bytes = usize::from(has_string_ids)
-                    * row_count.min(max_step_row_count)
-                    * MAX_STRING_ID_BYTES.saturating_sub(id_bytes);
-                let step_bytes = row_count * (ROW_BYTES + id_bytes) + margin_bytes;
-                reserve_memory(complete_bytes + STEP_COPY_COUNT * step_bytes)?;
+        let estimate_step_bytes = |row_count: usize, id_bytes: usize| {
+            // Only the rows of one query beyond the step's limit rely on an estimate.
+            let margin_bytes = usize::from(has_string_ids)
+                * row_count.min(max_step_row_count)
+                * MAX_STRING_ID_BYTES.saturating_sub(id_bytes);
+            STEP_COPY_COUNT * (row_count * (ROW_BYTES + id_bytes) + margin_bytes)
+        };
+        let count_query_rows = |k: usize| k.min(snapshot.summary.row_count as usize).max(1);
+        // Each pending query has at least `filled_k` rows.
+        let mut filled_k = 0;
+        while !pending.is_empty() {
+            let step_k = select_step_k(filled_k, k, |step_k| {
+                let step_bytes = estimate_step_bytes(count_query_rows(step_k), id_bytes);
+                reserve_memory(complete_bytes + step_bytes).is_ok()
+            });
+            filled_k = step_k;
+            let is_incomplete = |&count: &u64| k != Some(step_k) && count == step_k as u64;
+            let query_row_count = count_query_rows(step_k);
+            let mut remaining = &std::mem::take(&mut pending)[..];
+            while !remaining.is_empty() {
+                // The margin for long IDs is large, so it grows only with the result.
+                let step_row_count = match has_string_ids {
+                    true => (STEP_GROWTH_FACTOR * row_counts.iter().sum::<usize>())
+                        .max(MIN_STEP_QUERY_COUNT * query_row_count)
+                        .clamp(MIN_STEP_ROW_COUNT, max_step_row_count),
+                    false => max_step_row_count,
+                };
+                let mut step_length = (step_row_count / query_row_count).clamp(1, remaining.len());
+                while let Err(error) = reserve_memory(
+                    complete_bytes + estimate_step_bytes(step_length * query_row_count, id_bytes),
+                ) {
+                    if step_length == 1 {
+                        return Err(error);
+                    }
+                    step_length /= 2;
+                }
+                let queries;
+                (queries, remaining) = remaining.split_at(step_length);
                 let step_vectors = queries.iter().map(|&query| vectors[query].clone()).collect();
                 let step = RankRequest { vectors: step_vectors, k: step_k, ..request.clone() };
                 let ranking = self.rank(step).await?;
@@ -103,6 +135,22 @@ impl SearchCluster {
         let rankings = complete.into_iter().map(|(_, ranking)| ranking).collect_vec();
         run_bulk_computation(true, move || Ok(Ranking::concat(&rankings))).await
     }
+}
+
+/// Returns the `k` of the next ranking of queries that filled `filled_k`: `requested_k` or the next of
+/// [`THRESHOLD_KS`], reduced toward `filled_k` while `try_reserve` refuses the rows of one query.
+fn select_step_k(
+    filled_k: usize,
+    requested_k: Option<usize>,
+    try_reserve: impl Fn(usize) -> bool,
+) -> usize {
+    let next_k = THRESHOLD_KS.into_iter().find(|&k| k > filled_k);
+    let mut step_k = requested_k.or(next_k).unwrap_or(MAX_K + 1);
+    let min_k = filled_k + (filled_k / MIN_K_GROWTH_DIVISOR).max(FIRST_THRESHOLD_K);
+    while step_k > min_k && !try_reserve(step_k) {
+        step_k = step_k.midpoint(min_k);
+    }
+    step_k
 }
 
 /// Returns a separate ranking for each query of `ranking` whose element of `queries` is set. A slice
