@@ -19,4 +19,4 @@ its first checkpoint. The history is indexed first, so it is complete. A lost fi
 
 **Cost:** Such a backup takes one more pass, and also omits intact versions between the loss and the latest. Release 0.3.0 cannot restore it, and reports a missing file.
 
-The same tester saw that an import declares an added default vector column as not null. That is left: no row may lack it in either table, and the exported table's field is nullable only for its deleted rows.
+The same test showed that an import declares an added default vector column as not null. That is left: no row may lack it in either table, and the exported table's field is nullable only for its deleted rows.
