@@ -28,3 +28,27 @@ No difference exceeds the spread of the runs.
 | An update of 2M rows by predicate | 0.1 s before, 0.5 s after, debug build |
 | An import downloads Parquet and .npy rows from S3 twice | 56 s before and 108 s after for one part that its link bounds, one run each |
 | [Observers](observed-checkpoints.md) on separate machines | None |
+
+## The fixes at the limits
+
+3cfa8c12 and 9cdcf62d ran in turn, three times each, on an otherwise idle 32-core EPYC without AVX-512 VNNI. Each run was [the slice](../docs/benchmarks.md#search-nodes-under-the-targets-traffic)
+with seed 23, and then `pinrank-bench main-job --temp-dir /dev/shm`. So this is the cost of all those fixes together: reservations and queues by token, inline takedowns, readiness, collection and forks.
+The later fixes of probes, log pages and threshold steps are not included. No answer was wrong.
+
+| | 3cfa8c12 | 9cdcf62d |
+| --- | --- | --- |
+| Slice: capacity, searches a second | 3,371; 3,726; 3,596 | 3,275; 3,690; 3,597 |
+| Editors' p99 in the first 10 s, ms | 56; 63; 77 | 122; 64; 98 |
+| The same from 10 to 20 s | 47; 56; 48 | 51; 48; 49 |
+| The same from 20 to 30 s | 47; 51; 47 | 54; 48; 50 |
+| Answered a second in the first saturated window | 3,006; 3,401; 3,314 | 2,942; 3,496; 2,935 |
+| The same in the second | 3,433; 3,761; 3,652 | 3,335; 3,628; 3,113 |
+| `OVERLOADED` after the saturation | 7; 0; 12 | 8; 0; 12 |
+| Takedowns' p99, ms | 29; 31; 35 | 34; 35; 30 |
+| Main job: the batch, s | 2.46; 2.56; 2.44 | 2.39; 2.41; 2.30 |
+| Its first row, ms | 19; 22; 26 | **28; 30; 30** |
+| Ingest p50, ms | 135; 135; 142 | **160; 150; 152** |
+| Takedowns' p50 and maximum, ms | 11/113; 13/71; 12/340 | 11/32; 11/48; 12/76 |
+
+**The first row takes about 8 ms longer, and an ingest about 13%.** Those ranges do not overlap, but each has few samples in a run, and we have not looked for the causes.
+The first window's p99 is higher in all three pairs, with overlapping ranges. The first run of 3cfa8c12 failed the client's memory limit, at 512.2 of 512 MiB. The third run of 9cdcf62d answered only 80% of its capacity, and waited longest for the host's CPUs.
