@@ -173,10 +173,10 @@ def test_erasure_of_a_copied_bar_in_a_source_needs_a_decision(site, location):
 
 def test_prune_keeps_the_takedowns_that_a_dropped_source_needs(site, location):
     backup_id = create_backup(site, location)
-    drop_table(site, location)
     run_backup(site, "restore", "photos", location, "--new-name=successor")
     open_table(site, "successor").take_down([5])
     create_backup(site, location, "successor")
+    site.connect_client().drop_table("photos")
     run_backup(site, "prune", "successor", location, "--keep=0", error=backup_id)
     for name in ["photos", "successor"]:
         run_backup(site, "prune", name, location, "--keep=0")

@@ -221,7 +221,8 @@ impl<'a> Selector<'a> {
     /// takedowns in `deleted`.
     async fn select_foreign_sources(&self, deleted: &[&'a Series]) -> Result<Vec<&'a Series>> {
         let (mut sources, mut has_related_backup, mut source_backup_id) = (Vec::new(), false, None);
-        let mut dropped_backup_id = None;
+        // The feed of a dropped table ends only some seconds after the drop.
+        let (heads, mut dropped_backup_id) = (self.tables.list_intact_heads().await?, None);
         for series in self.all_series.iter().filter(|series| !has_series(deleted, series)) {
             let versions = series.get_lineage_or_origin().list_sources(series.table_id, 0);
             if !deleted
@@ -232,7 +233,8 @@ impl<'a> Selector<'a> {
             }
             let backup_id = series.list_names(SUMMARIES).await?.into_iter().max();
             has_related_backup |= backup_id.is_some();
-            if self.is_dropped_source(series, deleted) {
+            let is_dropped = heads.iter().all(|(_, head)| head.table_id != series.table_id);
+            if is_dropped && self.is_own_source(series, deleted) {
                 dropped_backup_id = dropped_backup_id.max(backup_id.clone());
             }
             if !has_series(&self.own_series, series) && self.find_observation(series).is_some() {
@@ -271,10 +273,10 @@ impl<'a> Selector<'a> {
         )))
     }
 
-    /// Returns whether this cluster has dropped the table of `series`, and `successors` have its rows.
-    fn is_dropped_source(&self, series: &Series, successors: &[&Series]) -> bool {
+    /// Returns whether this cluster has had the table of `series`, and `successors` have its rows.
+    fn is_own_source(&self, series: &Series, successors: &[&Series]) -> bool {
         let table_id = series.table_id;
-        self.own_series.iter().any(|own| own.table_id == table_id && own.is_finished())
+        self.own_series.iter().any(|own| own.table_id == table_id)
             && successors
                 .iter()
                 .any(|it| it.get_lineage_or_origin().sources.contains_key(&table_id))
