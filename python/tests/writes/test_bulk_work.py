@@ -25,7 +25,8 @@ def store_options():
 def cluster(tmp_path, store_options):
     """One node that coordinates and searches, and one that is only a fetch worker."""
     with Cluster(tmp_path / "cluster", *store_options, node_count=2) as cluster:
-        for index, roles in enumerate(["coordinator,search", "fetch"]):
+        # A coordinator that has called the stopped worker avoids it until its next ping.
+        for index, roles in [(WORKER, "fetch"), (COORDINATOR, "coordinator,search")]:
             cluster.kill_node(index)
             cluster.nodes[index]["command"].append(f"--roles={roles}")
             cluster.start_node(index)
