@@ -108,7 +108,14 @@ impl Actor {
                 10..20 => draft.entry.removed_segments.push(segment_id),
                 _ => continue,
             }
-            packs.extend(list_packs(&self.node, &entry.segment).await?);
+            let outcome = list_packs(&self.node, &entry.segment).await;
+            // A draft has no pin, so a file of its base may be missing once that is unprotected.
+            if let Err(error) = &outcome {
+                let (table_id, version) = (draft.base.id.table_id, draft.base.id.version);
+                println!("base version {version}: {error}");
+                self.cluster.node.create_version_guard(table_id, version).await?;
+            }
+            packs.extend(outcome?);
         }
         packs.retain(|_| self.rng.random_bool(0.5));
         draft.add_segment(Vec::from_iter(packs), self.rng.random_range(0..3)).await?;
